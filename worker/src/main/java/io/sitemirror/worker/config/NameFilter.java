@@ -1,0 +1,16 @@
+package io.sitemirror.worker.config;
+
+import java.util.List;
+
+/** Selects topic or group names. */
+public interface NameFilter {
+    List<NamePattern> include();
+
+    List<NamePattern> exclude();
+
+    /** Returns whether {@code name} matches an include pattern and no exclude pattern. */
+    default boolean isIncluded(String name) {
+        return include().stream().anyMatch(pattern -> pattern.matches(name))
+                && exclude().stream().noneMatch(pattern -> pattern.matches(name));
+    }
+}

@@ -1,0 +1,20 @@
+package io.sitemirror.worker.feed;
+
+import io.sitemirror.client.OriginPosition;
+
+/** Receives the stream of one partition, in order. */
+public interface FeedListener {
+    /** The first event after {@link OriginFeed#start}: the position that the origin resolved. */
+    void onStart(OriginPosition position);
+
+    void onBlock(RecordBlock block);
+
+    /** Retention deleted the offsets from {@code firstLostOffset} up to {@code nextPosition}, where the stream continues. */
+    void onRecordsLost(long firstLostOffset, OriginPosition nextPosition);
+
+    /**
+     * The origin lost its tail and may reuse the offsets from {@code divergence} up to {@code previousOffset}. The
+     * stream continues at {@code divergence}.
+     */
+    void onDivergence(long previousOffset, OriginPosition divergence);
+}

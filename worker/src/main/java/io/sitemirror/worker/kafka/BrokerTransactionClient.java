@@ -1,0 +1,179 @@
+package io.sitemirror.worker.kafka;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AddOffsetsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+
+/** A {@link TransactionClient} for real brokers, confined to one event loop. */
+public final class BrokerTransactionClient implements TransactionClient {
+    /** Coordinator requests wait for replication, so transactional IDs share connections of their own. */
+    private static final int FIRST_CONNECTION_INDEX = 32;
+
+    private static final int CONNECTION_COUNT = 4;
+    private static final long INITIAL_BACKOFF_MS = 2;
+    private static final long MAX_BACKOFF_MS = 100;
+    private static final Set<Errors> PARTITION_RESULTS = EnumSet.of(
+            Errors.NONE,
+            Errors.OPERATION_NOT_ATTEMPTED,
+            Errors.UNKNOWN_TOPIC_OR_PARTITION,
+            Errors.TOPIC_AUTHORIZATION_FAILED);
+
+    private final KafkaEventLoop eventLoop;
+    private final CoordinatorClient coordinators;
+    private final int timeoutMs;
+
+    public BrokerTransactionClient(KafkaEventLoop eventLoop) {
+        this.eventLoop = eventLoop;
+        coordinators = new CoordinatorClient(eventLoop.getBrokerClient(), CoordinatorType.TRANSACTION);
+        timeoutMs = eventLoop.getBrokerClient().getRequestTimeoutMs();
+    }
+
+    @Override
+    public void initProducer(
+            String transactionalId,
+            Duration transactionTimeout,
+            Consumer<ProducerIdentity> onSuccess,
+            Consumer<KafkaException> onFailure) {
+        InitProducerIdRequestData data = new InitProducerIdRequestData()
+                .setTransactionalId(transactionalId)
+                .setTransactionTimeoutMs(Math.toIntExact(transactionTimeout.toMillis()));
+        new Call<InitProducerIdResponse>(
+                        transactionalId,
+                        new InitProducerIdRequest.Builder(data),
+                        response -> onSuccess.accept(new ProducerIdentity(
+                                transactionalId,
+                                response.data().producerId(),
+                                response.data().producerEpoch())),
+                        onFailure)
+                .send();
+    }
+
+    @Override
+    public void addPartitions(
+            ProducerIdentity producer,
+            Collection<TopicPartition> partitions,
+            Consumer<Map<TopicPartition, KafkaException>> onResult,
+            Consumer<KafkaException> onFailure) {
+        AddPartitionsToTxnRequest.Builder request = AddPartitionsToTxnRequest.Builder.forClient(
+                producer.transactionalId(), producer.producerId(), producer.epoch(), List.copyOf(partitions));
+        new Call<AddPartitionsToTxnResponse>(
+                        producer.transactionalId(),
+                        request,
+                        response -> onResult.accept(getRejectedPartitions(response)),
+                        onFailure)
+                .send();
+    }
+
+    @Override
+    public void addOffsets(
+            ProducerIdentity producer, String groupId, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+        AddOffsetsToTxnRequestData data = new AddOffsetsToTxnRequestData()
+                .setTransactionalId(producer.transactionalId())
+                .setProducerId(producer.producerId())
+                .setProducerEpoch(producer.epoch())
+                .setGroupId(groupId);
+        new Call<>(
+                        producer.transactionalId(),
+                        new AddOffsetsToTxnRequest.Builder(data),
+                        response -> onSuccess.run(),
+                        onFailure)
+                .send();
+    }
+
+    @Override
+    public void endTransaction(
+            ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+        EndTxnRequestData data = new EndTxnRequestData()
+                .setTransactionalId(producer.transactionalId())
+                .setProducerId(producer.producerId())
+                .setProducerEpoch(producer.epoch())
+                .setCommitted(commit);
+        new Call<>(
+                        producer.transactionalId(),
+                        new EndTxnRequest.Builder(data, false),
+                        response -> onSuccess.run(),
+                        onFailure)
+                .send();
+    }
+
+    private static Map<TopicPartition, KafkaException> getRejectedPartitions(AddPartitionsToTxnResponse response) {
+        Map<TopicPartition, KafkaException> rejectedPartitions = new HashMap<>();
+        response.errors()
+                .values()
+                .forEach(errors -> errors.forEach((partition, error) -> {
+                    if (error != Errors.NONE && error != Errors.OPERATION_NOT_ATTEMPTED) {
+                        rejectedPartitions.put(partition, error.exception());
+                    }
+                }));
+        return rejectedPartitions;
+    }
+
+    /** One request with its retries. */
+    private final class Call<R extends AbstractResponse> {
+        private final long deadlineNanos = eventLoop.getNanoTime() + timeoutMs * 1_000_000L;
+        private final String transactionalId;
+        private final AbstractRequest.Builder<?> request;
+        private final Consumer<R> onSuccess;
+        private final Consumer<KafkaException> onFailure;
+        private long backoffMs = INITIAL_BACKOFF_MS;
+
+        Call(
+                String transactionalId,
+                AbstractRequest.Builder<?> request,
+                Consumer<R> onSuccess,
+                Consumer<KafkaException> onFailure) {
+            this.transactionalId = transactionalId;
+            this.request = request;
+            this.onSuccess = onSuccess;
+            this.onFailure = onFailure;
+        }
+
+        void send() {
+            int connectionIndex = FIRST_CONNECTION_INDEX + Math.floorMod(transactionalId.hashCode(), CONNECTION_COUNT);
+            coordinators.send(
+                    transactionalId, connectionIndex, request, timeoutMs, this::onResponse, this::retryOrFail);
+        }
+
+        private void onResponse(R response) {
+            Optional<Errors> error = response.errorCounts().keySet().stream()
+                    .filter(code -> !PARTITION_RESULTS.contains(code))
+                    .findFirst();
+            if (error.isPresent()) {
+                retryOrFail(error.get().exception());
+            } else {
+                onSuccess.accept(response);
+            }
+        }
+
+        private void retryOrFail(KafkaException failure) {
+            if (failure instanceof RetriableException && eventLoop.getNanoTime() < deadlineNanos) {
+                eventLoop.schedule(Duration.ofMillis(backoffMs), this::send);
+                backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+            } else {
+                onFailure.accept(failure);
+            }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.sitemirror.worker.kafka;
+
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.runtime.TimerQueue;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * A thread that runs tasks, timers and broker I/O.
+ *
+ * <p>An exception from a task or callback is a bug: it ends the thread and reaches the uncaught exception handler.
+ */
+public final class KafkaEventLoop implements Scheduler, AutoCloseable {
+    private static final long MAX_POLL_TIMEOUT_NANOS = 1_000_000_000;
+    private static final int MAX_TASKS_PER_POLL = 256;
+    private static final long CLOSE_TIMEOUT_MS = 5_000;
+
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final TimerQueue timers = new TimerQueue();
+    private final BrokerClient brokerClient;
+    private final Thread thread;
+    private volatile boolean polling;
+    private boolean running = true;
+
+    KafkaEventLoop(String name, Map<String, Object> clientProperties) {
+        brokerClient = new BrokerClient(clientProperties, tasks::add);
+        thread = new Thread(this::run, name);
+        thread.setDaemon(true);
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    /** Returns the broker connections, which only this loop's thread may use. */
+    public BrokerClient getBrokerClient() {
+        return brokerClient;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+        if (polling) {
+            brokerClient.wakeUp();
+        }
+    }
+
+    @Override
+    public long getNanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getCurrentTimeMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public Cancellable schedule(Duration delay, Runnable task) {
+        if (Thread.currentThread() != thread) {
+            throw new IllegalStateException(
+                    "Thread " + Thread.currentThread().getName() + " scheduled a timer of thread " + thread.getName());
+        }
+        return timers.add(getNanoTime() + delay.toNanos(), task);
+    }
+
+    /** Runs the tasks submitted so far, then closes the connections and ends the thread. */
+    @Override
+    public void close() {
+        execute(() -> running = false);
+        try {
+            thread.join(CLOSE_TIMEOUT_MS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void run() {
+        try {
+            while (running) {
+                runTasks();
+                long nowNanos = getNanoTime();
+                while (timers.getNextDeadlineNanos() <= nowNanos) {
+                    timers.runNext();
+                }
+                // Set before reading the queue, so that a concurrent execute() is either seen or wakes the selector.
+                polling = true;
+                brokerClient.poll(tasks.isEmpty() && running ? getPollTimeoutMs() : 0);
+                polling = false;
+            }
+        } finally {
+            brokerClient.close();
+        }
+    }
+
+    private void runTasks() {
+        for (int taskCount = 0; taskCount < MAX_TASKS_PER_POLL; taskCount++) {
+            Runnable task = tasks.poll();
+            if (task == null) {
+                return;
+            }
+            task.run();
+        }
+    }
+
+    private long getPollTimeoutMs() {
+        long nowNanos = getNanoTime();
+        long timeoutNanos = Math.min(timers.getNextDeadlineNanos(), nowNanos + MAX_POLL_TIMEOUT_NANOS) - nowNanos;
+        return Math.max(0, (timeoutNanos + 999_999) / 1_000_000);
+    }
+}

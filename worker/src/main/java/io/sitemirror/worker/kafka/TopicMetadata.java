@@ -1,0 +1,55 @@
+package io.sitemirror.worker.kafka;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/** Cached brokers and partition leaders for the topics that one event loop uses. It never auto-creates a topic. */
+public final class TopicMetadata extends Metadata {
+    private static final long REFRESH_BACKOFF_MS = 50;
+    private static final long MAX_REFRESH_BACKOFF_MS = 500;
+    private static final long MAX_AGE_MS = 30_000;
+
+    private final Set<String> topics = new HashSet<>();
+    private final List<Runnable> updateListeners = new ArrayList<>();
+    private int notifiedVersion;
+
+    TopicMetadata(LogContext logContext) {
+        super(REFRESH_BACKOFF_MS, MAX_REFRESH_BACKOFF_MS, MAX_AGE_MS, logContext, new ClusterResourceListeners());
+    }
+
+    /** Includes {@code topic} in metadata requests, and requests an update if it is new. */
+    public void addTopic(String topic) {
+        if (topics.add(topic)) {
+            requestUpdateForNewTopics();
+        }
+    }
+
+    public void removeTopic(String topic) {
+        topics.remove(topic);
+    }
+
+    /** Runs {@code listener} on the event loop after each metadata response. */
+    public void addUpdateListener(Runnable listener) {
+        updateListeners.add(listener);
+    }
+
+    /** Returns the listeners if a response arrived since the last call. */
+    List<Runnable> takeListenersToNotify() {
+        if (notifiedVersion == updateVersion()) {
+            return List.of();
+        }
+        notifiedVersion = updateVersion();
+        return updateListeners;
+    }
+
+    @Override
+    protected MetadataRequest.Builder newMetadataRequestBuilder() {
+        return new MetadataRequest.Builder(List.copyOf(topics), false);
+    }
+}

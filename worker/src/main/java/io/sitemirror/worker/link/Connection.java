@@ -1,0 +1,33 @@
+package io.sitemirror.worker.link;
+
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+
+/** One end of a message connection. Its methods are called on its handler's executor. */
+public interface Connection {
+    /** The largest message in bytes. */
+    int MAX_MESSAGE_SIZE = 4 << 20;
+
+    /** Returns the peer's site, which its certificate proves. */
+    String getPeerSite();
+
+    /**
+     * Queues {@code message} and takes over its reference. Messages sent before the connection is open wait for it;
+     * those sent after it closed are dropped.
+     */
+    void send(ByteBuf message);
+
+    default void send(MessageLite message) {
+        send(Unpooled.wrappedBuffer(message.toByteArray()));
+    }
+
+    /**
+     * Returns false while the budget or the socket holds back queued messages. Bulk senders then wait for {@link
+     * ConnectionHandler#onWritable}, so that data stays unencoded and subject to their own scheduling.
+     */
+    boolean isWritable();
+
+    /** Closes the connection after queued messages. The handler receives no further call. */
+    void close();
+}

@@ -1,0 +1,30 @@
+package io.sitemirror.worker.link;
+
+/** The protocols between workers. A connection carries exactly one. */
+public enum Service {
+    HEARTBEAT(1, Lane.CONTROL),
+    DIRECTORY(2, Lane.CONTROL),
+    TOPICS(3, Lane.CONTROL),
+    BUDGET(4, Lane.CONTROL),
+    CHECKPOINTS(5, Lane.CONTROL),
+    STATUS(6, Lane.CONTROL),
+    POSITIONS(7, Lane.CONTROL),
+    RECORDS(8, Lane.DATA),
+    DIGESTS(9, Lane.DATA);
+
+    private final int wireId;
+    private final Lane lane;
+
+    Service(int wireId, Lane lane) {
+        this.wireId = wireId;
+        this.lane = lane;
+    }
+
+    public int getWireId() {
+        return wireId;
+    }
+
+    public Lane getLane() {
+        return lane;
+    }
+}

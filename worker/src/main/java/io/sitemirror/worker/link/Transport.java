@@ -1,0 +1,22 @@
+package io.sitemirror.worker.link;
+
+import io.sitemirror.worker.config.HostPort;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * Authenticated, ordered and paced message connections between workers, within a site and across sites. Thread-safe.
+ *
+ * <p>Executors must be single-threaded.
+ */
+public interface Transport {
+    /** Serves {@code service}: {@code acceptor} and each handler that it returns run on {@code executor}. */
+    void listen(Service service, Executor executor, Function<Connection, ConnectionHandler> acceptor);
+
+    /**
+     * Starts connecting to the worker of {@code site} that advertises {@code address}.
+     *
+     * <p>The transport does not reconnect after {@link ConnectionHandler#onClose}; the caller does.
+     */
+    Connection connect(String site, HostPort address, Service service, Executor executor, ConnectionHandler handler);
+}

@@ -1,0 +1,44 @@
+package io.sitemirror.worker.testing;
+
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.runtime.TimerQueue;
+import java.time.Duration;
+
+/** A scheduler with virtual time, driven by the test's thread. */
+public final class ManualScheduler implements Scheduler {
+    private static final long START_TIME_MS = 1_800_000_000_000L;
+
+    private final TimerQueue timers = new TimerQueue();
+    private long nowNanos;
+
+    /** Runs every task that is due within {@code duration}, in order. */
+    public void advanceTime(Duration duration) {
+        long endNanos = nowNanos + duration.toNanos();
+        while (timers.getNextDeadlineNanos() <= endNanos) {
+            nowNanos = Math.max(nowNanos, timers.getNextDeadlineNanos());
+            timers.runNext();
+        }
+        nowNanos = endNanos;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        timers.add(nowNanos, task);
+    }
+
+    @Override
+    public long getNanoTime() {
+        return nowNanos;
+    }
+
+    @Override
+    public long getCurrentTimeMillis() {
+        return START_TIME_MS + nowNanos / 1_000_000;
+    }
+
+    @Override
+    public Cancellable schedule(Duration delay, Runnable task) {
+        return timers.add(nowNanos + delay.toNanos(), task);
+    }
+}

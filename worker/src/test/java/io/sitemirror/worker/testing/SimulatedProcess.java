@@ -1,0 +1,81 @@
+package io.sitemirror.worker.testing;
+
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The scheduler of one simulated worker, which has its own clock offset and can be paused and killed. */
+public final class SimulatedProcess implements Scheduler {
+    private final Queue<Runnable> dueTasks = new ArrayDeque<>();
+    private final ManualScheduler simulation;
+    private final Duration clockOffset;
+    private boolean paused;
+    private boolean killed;
+
+    public SimulatedProcess(ManualScheduler simulation, Duration clockOffset) {
+        this.simulation = simulation;
+        this.clockOffset = clockOffset;
+    }
+
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        paused = false;
+        simulation.execute(this::runDueTasks);
+    }
+
+    public void kill() {
+        killed = true;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    public boolean isKilled() {
+        return killed;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        schedule(Duration.ZERO, task);
+    }
+
+    @Override
+    public long getNanoTime() {
+        return simulation.getNanoTime() + clockOffset.toNanos();
+    }
+
+    @Override
+    public long getCurrentTimeMillis() {
+        return simulation.getCurrentTimeMillis() + clockOffset.toMillis();
+    }
+
+    @Override
+    public Cancellable schedule(Duration delay, Runnable task) {
+        AtomicBoolean cancelled = new AtomicBoolean();
+        Cancellable timer = simulation.schedule(delay, () -> {
+            dueTasks.add(() -> {
+                if (!cancelled.get()) {
+                    task.run();
+                }
+            });
+            runDueTasks();
+        });
+        return () -> {
+            cancelled.set(true);
+            timer.cancel();
+        };
+    }
+
+    private void runDueTasks() {
+        while (!paused && !killed && !dueTasks.isEmpty()) {
+            dueTasks.remove().run();
+        }
+    }
+}
