@@ -1,0 +1,132 @@
+package io.sitemirror.worker.topic;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.ProblemRegistry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Creates the topics that hold the workers' durable state. Thread-safe. */
+public final class InternalTopics implements AutoCloseable {
+    /** The prefix of every internal topic, group and transactional ID. */
+    public static final String PREFIX = "__sitemirror.";
+
+    private static final String PROBLEM_KIND = "internal_topic_unavailable";
+    private static final long INITIAL_BACKOFF_MS = 20;
+    private static final long MAX_BACKOFF_MS = 1_000;
+    private static final Map<String, String> DEFAULT_CONFIGS = Map.of(
+            TopicConfig.CLEANUP_POLICY_CONFIG,
+            TopicConfig.CLEANUP_POLICY_COMPACT,
+            // The active segment is never compacted, so its size bounds the obsolete records that a reader replays.
+            TopicConfig.SEGMENT_BYTES_CONFIG,
+            Integer.toString(16 << 20),
+            TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
+            "0",
+            TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+            Integer.toString(1 << 20),
+            TopicConfig.COMPRESSION_TYPE_CONFIG,
+            "producer",
+            // A worker's clock may differ from the brokers' by any amount.
+            TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG,
+            "LogAppendTime");
+
+    private final Admin admin;
+    private final ObservableValue<MirrorConfig> config;
+    private final ProblemRegistry problems;
+    private volatile boolean closed;
+
+    public InternalTopics(Admin admin, ObservableValue<MirrorConfig> config, ProblemRegistry problems) {
+        this.admin = admin;
+        this.config = config;
+        this.problems = problems;
+    }
+
+    /**
+     * Creates a compacted topic unless it exists. Failures are reported as problems and retried until {@link #close}.
+     *
+     * @param extraConfigs topic configs that override the defaults at creation
+     * @return the topic's description, whose partition count differs from {@code partitionCount} if the topic existed
+     *     with another; the future never completes exceptionally
+     */
+    public CompletableFuture<TopicDescription> ensureTopic(
+            String name, int partitionCount, Map<String, String> extraConfigs) {
+        if (!name.startsWith(PREFIX)) {
+            throw new IllegalArgumentException("Internal topic name '" + name + "' must start with " + PREFIX);
+        }
+        CompletableFuture<TopicDescription> result = new CompletableFuture<>();
+        Thread thread = new Thread(
+                () -> {
+                    try {
+                        describeOrCreate(name, partitionCount, extraConfigs, result);
+                    } catch (InterruptedException e) {
+                        Thread.currentThread().interrupt();
+                    }
+                },
+                "create-" + name);
+        thread.setDaemon(true);
+        thread.start();
+        return result;
+    }
+
+    /** Stops the retries. */
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private void describeOrCreate(
+            String name,
+            int partitionCount,
+            Map<String, String> extraConfigs,
+            CompletableFuture<TopicDescription> result)
+            throws InterruptedException {
+        boolean missing = false;
+        for (long backoffMs = INITIAL_BACKOFF_MS; !closed; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
+            try {
+                if (missing) {
+                    createTopic(name, partitionCount, extraConfigs);
+                }
+                TopicDescription description = admin.describeTopics(List.of(name))
+                        .allTopicNames()
+                        .get()
+                        .values()
+                        .iterator()
+                        .next();
+                problems.clear(PROBLEM_KIND, name);
+                result.complete(description);
+                return;
+            } catch (ExecutionException e) {
+                missing = e.getCause() instanceof UnknownTopicOrPartitionException;
+                if (!missing && !closed && !(e.getCause() instanceof TopicExistsException)) {
+                    problems.report(
+                            PROBLEM_KIND,
+                            name,
+                            "Cannot create or describe the topic: " + e.getCause(),
+                            "Start at least replication.factor brokers, and grant Create and Describe on the topic"
+                                    + " prefix " + PREFIX + " and Describe on __consumer_offsets.");
+                }
+            }
+            Thread.sleep(backoffMs);
+        }
+    }
+
+    private void createTopic(String name, int partitionCount, Map<String, String> extraConfigs)
+            throws ExecutionException, InterruptedException {
+        Durability durability =
+                Durability.resolve(admin, config.get().replication().factor());
+        Map<String, String> configs = new HashMap<>(DEFAULT_CONFIGS);
+        configs.putAll(durability.getTopicConfigs());
+        configs.putAll(extraConfigs);
+        NewTopic topic = new NewTopic(name, partitionCount, durability.replicationFactor()).configs(configs);
+        admin.createTopics(List.of(topic)).all().get();
+    }
+}
