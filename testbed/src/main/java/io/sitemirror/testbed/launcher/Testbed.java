@@ -1,0 +1,107 @@
+package io.sitemirror.testbed.launcher;
+
+import io.sitemirror.testbed.shaper.ByteCounts;
+import io.sitemirror.testbed.shaper.LinkShape;
+import io.sitemirror.testbed.shaper.TrafficSeries;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Three running sites and the faults that can be injected into them. Indexes start at 0. An invalid site or index
+ * throws {@link IllegalArgumentException}; a process that fails to start throws {@link IllegalStateException}.
+ */
+public interface Testbed extends AutoCloseable {
+    String NORTH = "north";
+    String EAST = "east";
+    String HARBOR = "harbor";
+    List<String> SITES = List.of(NORTH, EAST, HARBOR);
+
+    /** Starts a testbed and returns when it is ready. Its processes end with {@link #close} or with this JVM. */
+    static Testbed start(TestbedOptions options) {
+        return java.util.ServiceLoader.load(Testbed.class).findFirst().orElseThrow();
+    }
+
+    /** Throws unless {@code site} is one of {@link #SITES}. */
+    static void requireSite(String site) {
+        if (!SITES.contains(site)) {
+            throw new IllegalArgumentException("site must be one of " + SITES + ", but is '" + site + "'");
+        }
+    }
+
+    TestbedOptions getOptions();
+
+    /** Returns each site's unshaped {@code bootstrap.servers}, in the order of {@link #SITES}. */
+    Map<String, String> getBootstrapServers();
+
+    /** Returns the unshaped {@code bootstrap.servers} of one site. */
+    String getBootstrapServers(String site);
+
+    /** Returns the workers' configuration file, which they reload when it changes. */
+    Path getConfigFile();
+
+    /** Returns {@code http://HOST:PORT} of a worker. */
+    URI getWorkerHttpUri(String site, int index);
+
+    /** Silently drops all traffic between {@code site} and the other sites. */
+    void cutSite(String site);
+
+    /** Silently drops traffic in one direction. */
+    void cutDirection(String fromSite, String toSite);
+
+    /** Reverts {@link #cutSite} of {@code site} and every {@link #cutDirection} that names it. */
+    void healSite(String site);
+
+    /** Returns the shape of Harbor's link for Harbor, and of the North-East link otherwise. */
+    LinkShape getLinkShape(String site);
+
+    void setLinkShape(String site, LinkShape shape);
+
+    /** Sends SIGKILL and waits for the exit. */
+    void killWorker(String site, int index);
+
+    /** Sends SIGTERM and waits for the exit. */
+    void stopWorker(String site, int index);
+
+    /** Starts a worker unless it is running, and waits until it answers HTTP requests. */
+    void startWorker(String site, int index);
+
+    void pauseWorker(String site, int index);
+
+    void resumeWorker(String site, int index);
+
+    void killBroker(String site, int index);
+
+    /** Starts a broker unless it is running, and waits until it serves clients if its site has a controller quorum. */
+    void startBroker(String site, int index);
+
+    void pauseBroker(String site, int index);
+
+    void resumeBroker(String site, int index);
+
+    /** Kills a broker and deletes its data, so that {@link #startBroker} starts it with an empty disk. */
+    void wipeBroker(String site, int index);
+
+    /** Cuts the site's links and sends SIGKILL to all its processes. */
+    void stopSite(String site);
+
+    /** Restarts the site's processes with their disks, heals its links and waits until it is ready. */
+    void startSite(String site);
+
+    /** Returns the cumulative bytes that the shaper carried. */
+    ByteCounts getLinkBytes(String fromSite, String toSite);
+
+    /**
+     * Returns the summed traffic from any of {@code fromSites} to any of {@code toSites} since {@code sinceEpochMillis},
+     * or for the last hour if that is shorter.
+     */
+    TrafficSeries getTrafficSeries(List<String> fromSites, List<String> toSites, long sinceEpochMillis);
+
+    /** Returns the resource use of every running process. */
+    List<ProcessUsage> getProcessUsage();
+
+    /** Kills all processes and deletes the brokers' data. Logs and configuration files remain. */
+    @Override
+    void close();
+}
