@@ -1,0 +1,17 @@
+package io.sitemirror.worker.kafka.fetch;
+
+import java.util.List;
+
+/**
+ * The result of one fetch for one cursor. Its batches and their records reference the whole fetch response, so a
+ * listener copies what it keeps for long.
+ *
+ * @param batches in offset order
+ * @param nextPosition where the next chunk starts; it also passes omitted aborted batches
+ */
+public record LogChunk(
+        List<LogBatch> batches,
+        LogPosition nextPosition,
+        long logStartOffset,
+        long lastStableOffset,
+        long highWatermark) {}
