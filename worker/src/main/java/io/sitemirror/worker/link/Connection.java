@@ -9,6 +9,13 @@ public interface Connection {
     /** The largest message in bytes. */
     int MAX_MESSAGE_SIZE = 4 << 20;
 
+    /** Throws {@link IllegalArgumentException} if {@code size} exceeds {@link #MAX_MESSAGE_SIZE}. */
+    static void checkMessageSize(int size) {
+        if (size > MAX_MESSAGE_SIZE) {
+            throw new IllegalArgumentException("message size " + size + " exceeds " + MAX_MESSAGE_SIZE + " bytes");
+        }
+    }
+
     /** Returns the peer's site, which its certificate proves. */
     String getPeerSite();
 

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.link;
 
 import io.sitemirror.worker.config.HostPort;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
@@ -10,6 +11,9 @@ import java.util.function.Function;
  * <p>Executors must be single-threaded.
  */
 public interface Transport {
+    /** A connection closes when its peer has been silent for this long. The transport sends its own keep-alives. */
+    Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
+
     /** Serves {@code service}: {@code acceptor} and each handler that it returns run on {@code executor}. */
     void listen(Service service, Executor executor, Function<Connection, ConnectionHandler> acceptor);
 
