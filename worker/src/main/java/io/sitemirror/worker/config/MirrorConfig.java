@@ -1,12 +1,72 @@
 package io.sitemirror.worker.config;
 
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /** The configuration file, which is identical at every site. */
 public record MirrorConfig(
+        @Setting(
+                description =
+                        "The sites by name, from 2 to 32. The name is the prefix of the site's topics at other sites.")
         Map<String, SiteConfig> sites,
+
+        @Setting(
+                description = "Bandwidth budgets by name. Traffic between sites without a link is not limited.",
+                defaultValue = "{}")
         Map<String, LinkConfig> links,
+
+        @Setting(description = "Mutual TLS between workers: `ca`, `certificate` and `key`, or `enabled: false`.")
         TlsConfig tls,
+
+        @Setting(description = "Which topics are mirrored.", defaultValue = "{}")
         TopicsConfig topics,
+
+        @Setting(description = "Which groups' positions are mirrored.", defaultValue = "{}")
         GroupsConfig groups,
-        ReplicationConfig replication) {}
+
+        @Setting(description = "Settings of the copies.", defaultValue = "{}")
+        ReplicationConfig replication) {
+    private static final int MAX_SITES = 32;
+
+    public MirrorConfig {
+        if (sites.size() < 2 || sites.size() > MAX_SITES) {
+            throw new IllegalArgumentException(
+                    "'sites' needs between 2 and " + MAX_SITES + " sites, found " + sites.size());
+        }
+        for (String name : sites.keySet()) {
+            if (!name.matches("[A-Za-z0-9][\\w-]{0,62}")) {
+                throw new IllegalArgumentException("site name '" + name
+                        + "' must be 1 to 63 letters, digits, '-' or '_', starting with a letter or digit");
+            }
+            if (!findSite(name, sites.keySet()).equals(name)) {
+                throw new IllegalArgumentException("site name '" + name + "' differs from another only in letter case");
+            }
+        }
+        Map<Set<String>, String> linkNamesBySitePair = new HashMap<>();
+        links.forEach((name, link) -> link.peers().forEach(peer -> {
+            String otherName = linkNamesBySitePair.put(Set.of(link.site(), peer), name);
+            if (otherName != null) {
+                throw new IllegalArgumentException(
+                        "sites %s and %s are joined twice, by link '%s' and by link '%s'; a pair of sites can have one budget"
+                                .formatted(link.site(), peer, otherName, name));
+            }
+        }));
+    }
+
+    /** Returns the configured spelling of the site {@code name}, or throws {@link IllegalArgumentException}. */
+    public static String findSite(String name, Collection<String> siteNames) {
+        return siteNames.stream()
+                .filter(name::equalsIgnoreCase)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "unknown site '" + name + "'" + Suggestions.suggest(name, siteNames)));
+    }
+
+    /** Returns the site {@code name}, or throws {@link IllegalArgumentException}. */
+    public SiteConfig getSite(String name) {
+        return Objects.requireNonNull(sites.get(findSite(name, sites.keySet())));
+    }
+}

@@ -1,10 +1,32 @@
 package io.sitemirror.worker.config;
 
-/**
- * Settings of the copies.
- *
- * @param shards shard count that a site stores at its first start
- * @param factor replication factor of remote and internal topics; 0 selects 3, or the broker count if lower
- * @param syncAcls whether read ACLs are mirrored
- */
-public record ReplicationConfig(int shards, int factor, boolean syncAcls) {}
+/** Settings of the copies. */
+public record ReplicationConfig(
+        @Setting(
+                description =
+                        "Units of assignment per origin, from 1 to 4096: at least four times the largest worker count. A site stores the value at its first start.",
+                defaultValue = "32")
+        int shards,
+
+        @Setting(
+                description =
+                        "Replication factor of copies and internal topics. 0 selects 3, or the broker count if lower.",
+                defaultValue = "0")
+        int factor,
+
+        @Setting(
+                description = "Mirrors the read ACLs of mirrored topics and groups. Never grants write access.",
+                defaultValue = "false")
+        boolean syncAcls) {
+    private static final int MAX_SHARDS = 4096;
+
+    public ReplicationConfig {
+        if (shards < 1 || shards > MAX_SHARDS) {
+            throw new IllegalArgumentException("'shards' must be between 1 and " + MAX_SHARDS + ", found " + shards);
+        }
+        if (factor < 0 || factor > Short.MAX_VALUE) {
+            throw new IllegalArgumentException(
+                    "'factor' must be between 0 and " + Short.MAX_VALUE + ", found " + factor);
+        }
+    }
+}

@@ -3,12 +3,41 @@ package io.sitemirror.worker.config;
 import java.util.List;
 import java.util.Map;
 
-/**
- * One site.
- *
- * @param workers seed addresses of the site's workers
- * @param addressMap for this site's workers: the address to dial in place of another site's advertised address
- * @param kafkaProperties Kafka client properties, including {@code bootstrap.servers}
- */
+/** One site. */
 public record SiteConfig(
-        List<HostPort> workers, Map<HostPort, HostPort> addressMap, Map<String, String> kafkaProperties) {}
+        @Setting(description = "Seed addresses of the site's workers. The other workers are discovered.")
+        List<HostPort> workers,
+
+        @Setting(
+                description =
+                        "For address translation: maps the address that another site's worker advertises to the address that this site dials.",
+                defaultValue = "{}")
+        Map<HostPort, HostPort> addressMap,
+
+        @Setting(
+                description =
+                        "Kafka client properties of plugins. Properties that Kafka defines, such as the required `bootstrap.servers`, can stand directly under the site.",
+                defaultValue = "{}")
+        Map<String, String> kafkaProperties) {
+    public SiteConfig {
+        if (workers.isEmpty()) {
+            throw new IllegalArgumentException("'workers' needs at least one HOST:PORT address");
+        }
+        String bootstrapServers = kafkaProperties.getOrDefault("bootstrap.servers", "");
+        if (bootstrapServers.isBlank()) {
+            throw new IllegalArgumentException("missing key 'bootstrap.servers'");
+        }
+        if (!bootstrapServers.contains("${")) {
+            for (String server : bootstrapServers.split(",")) {
+                HostPort.parse(server.replaceFirst("\\w+://", ""));
+            }
+        }
+    }
+
+    /** Omits the property values, which include secrets. */
+    @Override
+    public String toString() {
+        return "SiteConfig[workers=" + workers + ", addressMap=" + addressMap + ", kafkaProperties="
+                + kafkaProperties.keySet() + "]";
+    }
+}

@@ -1,0 +1,80 @@
+package io.sitemirror.worker.config;
+
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.yaml.snakeyaml.nodes.MappingNode;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.nodes.NodeTuple;
+import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.nodes.Tag;
+
+/** A YAML value with the location that error messages name. */
+record ConfigNode(Node node, Path file, int lineNumber, String keyPath) {
+    boolean isNull() {
+        return node.getTag().equals(Tag.NULL);
+    }
+
+    String getText() {
+        if (node instanceof ScalarNode scalar) {
+            return scalar.getValue();
+        }
+        throw createError("expected a single value, found a " + node.getNodeId());
+    }
+
+    /** Returns the elements of a list; any other value counts as a list of one. */
+    List<ConfigNode> getElements() {
+        return node instanceof SequenceNode sequence
+                ? sequence.getValue().stream()
+                        .map(element -> createChild(element, element, keyPath))
+                        .toList()
+                : List.of(this);
+    }
+
+    /** Returns a mutable map of a mapping's entries in file order, with {@code normalizeKey} applied. */
+    Map<String, ConfigNode> getEntries(UnaryOperator<String> normalizeKey) {
+        if (!(node instanceof MappingNode mapping)) {
+            throw createError("expected 'key: value' entries, found a " + node.getNodeId());
+        }
+        Map<String, ConfigNode> entries = new LinkedHashMap<>();
+        for (NodeTuple tuple : mapping.getValue()) {
+            String key = normalizeKey.apply(createChild(tuple.getKeyNode(), tuple.getKeyNode(), keyPath)
+                    .getText()
+                    .strip());
+            if (key.contains(":") || key.contains("=")) {
+                // The text after the separator may be a secret.
+                throw createChild(node, tuple.getKeyNode(), keyPath)
+                        .createError("expected ': ' (colon and space) after key '" + key.split("[:=]", 2)[0] + "'");
+            }
+            ConfigNode value = createChild(
+                    tuple.getValueNode(), tuple.getKeyNode(), keyPath.isEmpty() ? key : keyPath + "." + key);
+            ConfigNode earlier = entries.put(key, value);
+            if (earlier != null) {
+                throw value.createError("duplicate key, first set on line " + earlier.lineNumber);
+            }
+        }
+        return entries;
+    }
+
+    /** Runs {@code conversion} and adds this location to its {@link IllegalArgumentException}. */
+    <T> T convert(Supplier<T> conversion) {
+        try {
+            return conversion.get();
+        } catch (IllegalArgumentException e) {
+            throw createError(String.valueOf(e.getMessage()));
+        }
+    }
+
+    InvalidConfigException createError(String cause) {
+        return new InvalidConfigException(
+                file + ", line " + lineNumber + ": " + (keyPath.isEmpty() ? "" : keyPath + ": ") + cause);
+    }
+
+    private ConfigNode createChild(Node value, Node location, String childKeyPath) {
+        return new ConfigNode(value, file, location.getStartMark().getLine() + 1, childKeyPath);
+    }
+}

@@ -1,0 +1,80 @@
+package io.sitemirror.worker.config;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.LoaderOptions;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.reader.UnicodeReader;
+
+/** Reads and validates the configuration file. Every failure is an {@link InvalidConfigException}. */
+public final class ConfigReader {
+    private static final int MAX_CHARACTERS = 1 << 20;
+
+    private ConfigReader() {}
+
+    /**
+     * Reads {@code file}.
+     *
+     * @param site the local site, whose secrets are expanded; null to validate only what all sites share
+     */
+    public static MirrorConfig read(Path file, @Nullable String site) {
+        try (Reader reader = new UnicodeReader(Files.newInputStream(file))) {
+            if (Files.size(file) > MAX_CHARACTERS) {
+                throw new InvalidConfigException(file + ": the file exceeds the limit of " + MAX_CHARACTERS + " bytes");
+            }
+            return bind(reader, file, site);
+        } catch (IOException e) {
+            throw new InvalidConfigException(
+                    file + ": cannot read the file (" + e.getClass().getSimpleName() + ")");
+        }
+    }
+
+    /** Parses {@code yaml} as the content of {@code file}. */
+    public static MirrorConfig parse(String yaml, Path file, @Nullable String site) {
+        return bind(new StringReader(yaml), file, site);
+    }
+
+    private static MirrorConfig bind(Reader reader, Path file, @Nullable String site) {
+        ConfigNode root = new ConfigNode(composeDocument(reader, file), file, 1, "");
+        ConfigNode sites = root.getEntries(ConfigBinder::normalizeKey).get("sites");
+        Set<String> siteNames = sites == null
+                ? Set.of()
+                : sites.getEntries(UnaryOperator.identity()).keySet();
+        String localSite =
+                site == null || sites == null ? null : sites.convert(() -> MirrorConfig.findSite(site, siteNames));
+        return new ConfigBinder(new Placeholders(file.toAbsolutePath().resolveSibling(""), localSite), siteNames)
+                .bind(root);
+    }
+
+    private static Node composeDocument(Reader reader, Path file) {
+        LoaderOptions options = new LoaderOptions();
+        options.setCodePointLimit(MAX_CHARACTERS);
+        options.setMergeOnCompose(true);
+        try {
+            Node document = new Yaml(options).compose(reader);
+            if (document == null) {
+                throw new InvalidConfigException(file + ": the file is empty; expected the keys 'sites' and 'tls'");
+            }
+            return document;
+        } catch (MarkedYAMLException e) {
+            // The exception's own message quotes the line, which may hold a secret.
+            throw new InvalidConfigException("%s, line %d, column %d: invalid YAML: %s"
+                    .formatted(
+                            file,
+                            e.getProblemMark().getLine() + 1,
+                            e.getProblemMark().getColumn() + 1,
+                            e.getProblem()));
+        } catch (YAMLException e) {
+            throw new InvalidConfigException(file + ": expected YAML text in UTF-8: " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.sitemirror.worker.config;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.ConfigKey;
+import org.apache.kafka.common.config.ConfigException;
+
+/** Validates pass-through properties against the definitions in kafka-clients. */
+final class KafkaProperties {
+    private static final Map<String, ConfigKey> DEFINITIONS = new TreeMap<>();
+
+    static {
+        DEFINITIONS.putAll(ProducerConfig.configDef().configKeys());
+        DEFINITIONS.putAll(ConsumerConfig.configDef().configKeys());
+        DEFINITIONS.putAll(AdminClientConfig.configDef().configKeys());
+    }
+
+    private KafkaProperties() {}
+
+    static Set<String> getNames() {
+        return DEFINITIONS.keySet();
+    }
+
+    /** Throws {@link IllegalArgumentException} if Kafka defines {@code name} and rejects {@code value}. */
+    static void validate(String name, String value) {
+        ConfigKey definition = DEFINITIONS.get(name);
+        if (definition == null) {
+            return;
+        }
+        try {
+            Object parsedValue = ConfigDef.parseType(name, value, definition.type);
+            if (definition.validator != null) {
+                definition.validator.ensureValid(name, parsedValue);
+            }
+        } catch (ConfigException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package io.sitemirror.worker.config;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/** Declares a record component as a key of the configuration file. The key is its name in kebab case. */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.RECORD_COMPONENT)
+@interface Setting {
+    /** The text in the generated reference. */
+    String description();
+
+    /** The default as YAML; empty if the key is required. */
+    String defaultValue() default "";
+
+    /** Whether the value, or each element, must be a configured site. */
+    boolean siteReference() default false;
+}

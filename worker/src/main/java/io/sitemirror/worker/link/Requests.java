@@ -1,0 +1,75 @@
+package io.sitemirror.worker.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.sitemirror.worker.config.HostPort;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** One request and one response per connection, for administrative services. */
+public final class Requests {
+    /** Answers requests. */
+    @FunctionalInterface
+    public interface Handler {
+        /** Returns the response. An exception, also from the future, closes the connection. */
+        CompletableFuture<byte[]> handle(String peerSite, byte[] request) throws IOException;
+    }
+
+    private Requests() {}
+
+    /** Serves {@code service} with {@code handler}, which runs on {@code executor}. */
+    public static void serve(Transport transport, Service service, Executor executor, Handler handler) {
+        transport.listen(service, executor, connection -> new ConnectionHandler() {
+            private boolean requestReceived;
+
+            @Override
+            public void onMessage(ByteBuf message) throws IOException {
+                if (requestReceived) {
+                    throw new IOException("Second request on a " + service + " connection");
+                }
+                requestReceived = true;
+                handler.handle(connection.getPeerSite(), ByteBufUtil.getBytes(message))
+                        .whenCompleteAsync(
+                                (response, failure) -> {
+                                    if (failure == null) {
+                                        connection.send(Unpooled.wrappedBuffer(response));
+                                    } else {
+                                        connection.close();
+                                    }
+                                },
+                                executor);
+            }
+
+            @Override
+            public void onClose(Throwable cause) {}
+        });
+    }
+
+    /** Sends {@code request} to one worker. The future fails if no response arrives within {@code timeout}. */
+    public static CompletableFuture<byte[]> send(
+            Transport transport, String site, HostPort address, Service service, byte[] request, Duration timeout) {
+        CompletableFuture<byte[]> response = new CompletableFuture<>();
+        Executor executor = GlobalEventExecutor.INSTANCE;
+        executor.execute(() -> {
+            Connection connection = transport.connect(site, address, service, executor, new ConnectionHandler() {
+                @Override
+                public void onMessage(ByteBuf message) {
+                    response.complete(ByteBufUtil.getBytes(message));
+                }
+
+                @Override
+                public void onClose(Throwable cause) {
+                    response.completeExceptionally(cause);
+                }
+            });
+            connection.send(Unpooled.wrappedBuffer(request));
+            response.whenCompleteAsync((result, failure) -> connection.close(), executor);
+        });
+        return response.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+}

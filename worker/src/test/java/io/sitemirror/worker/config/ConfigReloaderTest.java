@@ -1,0 +1,59 @@
+package io.sitemirror.worker.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.status.ProblemRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConfigReloaderTest {
+    private static final String YAML = """
+            sites:
+              north: {bootstrap.servers: "a:1", workers: "a:2"}
+              east: {bootstrap.servers: "b:1", workers: "b:2"}
+            tls: {enabled: false}
+            """;
+
+    private final ProblemRegistry problems = new ProblemRegistry();
+    private Path file;
+    private ObservableValue<MirrorConfig> config;
+    private ConfigReloader reloader;
+
+    @BeforeEach
+    void createReloader(@TempDir Path directory) throws IOException {
+        file = Files.writeString(directory.resolve("sitemirror.yaml"), YAML);
+        config = new ObservableValue<>(ConfigReader.read(file, "north"));
+        reloader = new ConfigReloader(file, "north", config, problems);
+    }
+
+    @Test
+    void keepsPreviousConfigUntilFileIsValid() throws IOException {
+        rewriteFile(YAML + "topics: {exclued: [orders]}");
+        assertThat(config.get().topics().isIncluded("orders")).isTrue();
+        assertThat(problems.getProblems()).extracting(Problem::kind).containsExactly("config_invalid");
+
+        rewriteFile(YAML + "topics: {exclude: orders}");
+        assertThat(config.get().topics().isIncluded("orders")).isFalse();
+        assertThat(problems.getProblems()).isEmpty();
+    }
+
+    @Test
+    void reportsChangeThatNeedsRestart() throws IOException {
+        rewriteFile(YAML.replace("a:1", "other:1"));
+
+        assertThat(config.get().getSite("north").kafkaProperties()).containsEntry("bootstrap.servers", "a:1");
+        assertThat(problems.getProblems()).extracting(Problem::kind).containsExactly("config_needs_restart");
+    }
+
+    private void rewriteFile(String yaml) throws IOException {
+        Files.writeString(file, yaml);
+        reloader.pollFile();
+        reloader.pollFile();
+    }
+}

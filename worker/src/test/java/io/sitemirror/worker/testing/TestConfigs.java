@@ -1,0 +1,26 @@
+package io.sitemirror.worker.testing;
+
+import io.sitemirror.worker.config.ConfigReader;
+import io.sitemirror.worker.config.MirrorConfig;
+import java.nio.file.Path;
+
+/** Configurations for tests, parsed from YAML so that new settings take their defaults. */
+public final class TestConfigs {
+    private TestConfigs() {}
+
+    /** Parses a complete configuration as the site {@code north} reads it. */
+    public static MirrorConfig parse(String yaml) {
+        return ConfigReader.parse(yaml, Path.of("sitemirror.yaml"), "north");
+    }
+
+    /** Returns north, east and harbor with unused loopback addresses and no TLS, plus {@code additionalYaml}. */
+    public static MirrorConfig createThreeSites(String additionalYaml) {
+        return parse("""
+                sites:
+                  north: {bootstrap.servers: "127.0.0.1:1", workers: ["127.0.0.1:11"]}
+                  east: {bootstrap.servers: "127.0.0.1:2", workers: ["127.0.0.1:12"]}
+                  harbor: {bootstrap.servers: "127.0.0.1:3", workers: ["127.0.0.1:13"]}
+                tls: {enabled: false}
+                """ + additionalYaml);
+    }
+}
