@@ -1,0 +1,175 @@
+package io.sitemirror.worker.http;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.sitemirror.worker.status.CheckpointStatus;
+import io.sitemirror.worker.status.FlowStatus;
+import io.sitemirror.worker.status.PeerTraffic;
+import io.sitemirror.worker.status.SiteAggregator.LinkBudget;
+import io.sitemirror.worker.status.WorkerReport;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/** One worker's report in the Prometheus text format. No label holds a topic or group name, so cardinality is bounded. */
+final class MetricsPage {
+    static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+    private static final String PREFIX = "sitemirror_";
+
+    private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+    private final Labels siteLabel;
+
+    private MetricsPage(String site) {
+        siteLabel = Labels.of("site", site);
+    }
+
+    static byte[] render(String site, boolean member, List<LinkBudget> budgets, WorkerReport report)
+            throws IOException {
+        MetricsPage page = new MetricsPage(site);
+        page.addWorker(member, report);
+        page.addFlows(report.current().flows());
+        page.addCheckpoints(report.current().checkpoints());
+        page.addLinks(budgets, report.current().traffic());
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter.create().write(output, page.snapshots.build());
+        return output.toByteArray();
+    }
+
+    private void addWorker(boolean member, WorkerReport report) {
+        new Series<>(List.of(Runtime.getRuntime()), runtime -> Labels.EMPTY)
+                .addGauge("worker_member", "1 if the worker is in its site's assignment.", runtime -> member ? 1 : 0)
+                .addGauge(
+                        "worker_uptime_seconds",
+                        "Time since the worker started.",
+                        runtime -> report.current().uptimeMs() / 1e3)
+                .addGauge("worker_heap_used_bytes", "Used Java heap.", runtime ->
+                        (double) (runtime.totalMemory() - runtime.freeMemory()))
+                .addCounter(
+                        "worker_cpu_seconds",
+                        "CPU time of the process.",
+                        runtime -> ProcessHandle.current()
+                                .info()
+                                .totalCpuDuration()
+                                .map(duration -> duration.toMillis() / 1e3)
+                                .orElse(Double.NaN));
+        new Series<>(report.problemCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
+                .addGauge(
+                        "problems",
+                        "Current problems. The status command shows the cause and fix of each.",
+                        Map.Entry::getValue);
+    }
+
+    private void addFlows(List<FlowStatus> flows) {
+        new Series<>(flows, flow -> Labels.of("origin", flow.origin()))
+                .addGauge("partitions", "Partitions that the worker copies.", FlowStatus::partitionCount)
+                .addGauge(
+                        "partitions_active",
+                        "Partitions that are fenced and subscribed.",
+                        FlowStatus::activePartitionCount)
+                .addGauge(
+                        "partitions_blocked",
+                        "Partitions that an error has stopped.",
+                        FlowStatus::blockedPartitionCount)
+                .addCounter("copied_records", "Records appended to copies.", FlowStatus::copiedRecords)
+                .addCounter("copied_bytes", "Key, value and header bytes appended to copies.", FlowStatus::copiedBytes)
+                .addGauge(
+                        "backlog_records",
+                        "Origin offsets known to exist and not yet copied.",
+                        FlowStatus::backlogRecords)
+                .addGauge(
+                        "lag_seconds",
+                        "Time since the slowest partition was last known to be complete. Rises while nothing arrives.",
+                        flow -> flow.lagMs() / 1e3)
+                .addGauge(
+                        "retention_margin_seconds",
+                        "Smallest origin retention time minus lag. Records can be lost below 0.",
+                        flow -> flow.retentionMarginMs() == Long.MAX_VALUE
+                                ? Double.POSITIVE_INFINITY
+                                : flow.retentionMarginMs() / 1e3);
+    }
+
+    private void addCheckpoints(List<CheckpointStatus> checkpoints) {
+        new Series<>(checkpoints, checkpoint -> Labels.of("source", checkpoint.source()))
+                .addGauge(
+                        "checkpoint_age_seconds",
+                        "Time since all commits at the source were last known to be translated. Rises while nothing arrives.",
+                        checkpoint -> checkpoint.ageMs() / 1e3)
+                .addGauge("groups", "Groups whose positions are imported.", CheckpointStatus::groupCount)
+                .addGauge("group_conflicts", "Groups that advance at several sites.", CheckpointStatus::conflictCount)
+                .addGauge(
+                        "positions_clamped",
+                        "Positions beyond the end of the local copy.",
+                        CheckpointStatus::clampedPositionCount)
+                .addCounter(
+                        "translated_positions",
+                        "Positions committed at this site.",
+                        CheckpointStatus::translatedPositions);
+    }
+
+    private void addLinks(List<LinkBudget> budgets, List<PeerTraffic> traffic) {
+        new Series<>(budgets, budget -> Labels.of("link", budget.name()))
+                .addGauge(
+                        "link_budget_bytes_per_second",
+                        "The link's budget per direction, for all workers together.",
+                        budget -> budget.bitsPerSecond() / 8.0);
+        new Series<>(
+                        traffic,
+                        entry -> Labels.of(
+                                "peer",
+                                entry.site(),
+                                "service",
+                                entry.service(),
+                                "link",
+                                budgets.stream()
+                                        .filter(budget -> budget.remoteSites().contains(entry.site()))
+                                        .map(LinkBudget::name)
+                                        .findFirst()
+                                        .orElse("")))
+                .addGauge("link_connections", "Open connections.", PeerTraffic::connectionCount)
+                .addCounter("link_sent_bytes", "Estimated bytes sent on the wire.", PeerTraffic::sentBytes)
+                .addCounter("link_received_bytes", "Estimated bytes received on the wire.", PeerTraffic::receivedBytes);
+    }
+
+    /** Metrics that have one time series per element. */
+    private final class Series<T> {
+        private final Collection<T> elements;
+        private final Function<T, Labels> labels;
+
+        Series(Collection<T> elements, Function<T, Labels> labels) {
+            this.elements = elements;
+            this.labels = labels.andThen(siteLabel::merge);
+        }
+
+        Series<T> addGauge(String name, String help, ToDoubleFunction<T> value) {
+            GaugeSnapshot.Builder gauge =
+                    GaugeSnapshot.builder().name(PREFIX + name).help(help);
+            elements.forEach(element -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                    .labels(labels.apply(element))
+                    .value(value.applyAsDouble(element))
+                    .build()));
+            snapshots.metricSnapshot(gauge.build());
+            return this;
+        }
+
+        Series<T> addCounter(String name, String help, ToDoubleFunction<T> value) {
+            CounterSnapshot.Builder counter =
+                    CounterSnapshot.builder().name(PREFIX + name).help(help);
+            elements.forEach(element -> counter.dataPoint(CounterDataPointSnapshot.builder()
+                    .labels(labels.apply(element))
+                    .value(value.applyAsDouble(element))
+                    .build()));
+            snapshots.metricSnapshot(counter.build());
+            return this;
+        }
+    }
+}

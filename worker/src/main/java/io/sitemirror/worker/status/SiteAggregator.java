@@ -1,0 +1,147 @@
+package io.sitemirror.worker.status;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the reports of a site's workers. */
+public final class SiteAggregator {
+    private static final long CURRENT_LAG_MS = 1_000;
+
+    /** A link that the site uses to reach {@code remoteSites}. */
+    public record LinkBudget(String name, List<String> remoteSites, long bitsPerSecond) {}
+
+    private final List<WorkerReport> reports;
+
+    private SiteAggregator(List<WorkerReport> reports) {
+        this.reports = reports;
+    }
+
+    public static SiteStatus aggregate(
+            String site,
+            List<String> remoteSites,
+            List<LinkBudget> budgets,
+            List<SiteStatus.Worker> workers,
+            List<WorkerReport> reports) {
+        SiteAggregator aggregator = new SiteAggregator(reports);
+        Map<String, Integer> problemCounts = new TreeMap<>();
+        reports.forEach(report ->
+                report.problemCounts().forEach((kind, count) -> problemCounts.merge(kind, count, Integer::sum)));
+        return new SiteStatus(
+                site,
+                workers,
+                remoteSites.stream().map(aggregator::aggregateFlow).toList(),
+                remoteSites.stream().map(aggregator::aggregateCheckpoints).toList(),
+                remoteSites.stream().map(aggregator::aggregatePeer).toList(),
+                budgets.stream().map(aggregator::aggregateLink).toList(),
+                problemCounts,
+                reports.stream()
+                        .flatMap(report -> report.problems().stream())
+                        .distinct()
+                        .toList());
+    }
+
+    private SiteStatus.Flow aggregateFlow(String origin) {
+        Selection<FlowStatus> flows = new Selection<>(
+                sample -> sample.flows().stream().filter(flow -> flow.origin().equals(origin)));
+        return new SiteStatus.Flow(
+                origin,
+                flows.getSum(FlowStatus::partitionCount),
+                flows.getSum(FlowStatus::activePartitionCount),
+                flows.getSum(FlowStatus::blockedPartitionCount),
+                flows.getRate(FlowStatus::copiedRecords),
+                flows.getRate(FlowStatus::copiedBytes),
+                flows.getSum(FlowStatus::backlogRecords),
+                flows.getMax(FlowStatus::lagMs),
+                estimateRecoverySeconds(flows));
+    }
+
+    private static @Nullable Double estimateRecoverySeconds(Selection<FlowStatus> flows) {
+        if (flows.getMax(FlowStatus::lagMs) <= CURRENT_LAG_MS) {
+            return 0.0;
+        }
+        double drainRate = -flows.getRate(FlowStatus::backlogRecords);
+        return drainRate > 0 ? flows.getSum(FlowStatus::backlogRecords) / drainRate : null;
+    }
+
+    private CheckpointStatus aggregateCheckpoints(String source) {
+        Selection<CheckpointStatus> checkpoints = new Selection<>(sample -> sample.checkpoints().stream()
+                .filter(checkpoint -> checkpoint.source().equals(source)));
+        return new CheckpointStatus(
+                source,
+                (int) checkpoints.getSum(CheckpointStatus::groupCount),
+                checkpoints.getSum(CheckpointStatus::clampedPositionCount),
+                (int) checkpoints.getSum(CheckpointStatus::conflictCount),
+                checkpoints.getSum(CheckpointStatus::translatedPositions),
+                checkpoints.getMax(CheckpointStatus::ageMs),
+                checkpoints.getCurrent().findAny().isPresent()
+                        && checkpoints.getCurrent().allMatch(CheckpointStatus::initialImportComplete));
+    }
+
+    private SiteStatus.Peer aggregatePeer(String peerSite) {
+        Selection<PeerTraffic> traffic = selectTraffic(List.of(peerSite));
+        Map<String, PeerTraffic> services = new TreeMap<>();
+        traffic.getCurrent()
+                .forEach(entry -> services.merge(
+                        entry.service(),
+                        entry,
+                        (first, second) -> new PeerTraffic(
+                                peerSite,
+                                first.service(),
+                                first.connectionCount() + second.connectionCount(),
+                                first.sentBytes() + second.sentBytes(),
+                                first.receivedBytes() + second.receivedBytes())));
+        return new SiteStatus.Peer(
+                peerSite,
+                traffic.getSum(PeerTraffic::connectionCount),
+                8 * traffic.getRate(PeerTraffic::sentBytes),
+                8 * traffic.getRate(PeerTraffic::receivedBytes),
+                List.copyOf(services.values()));
+    }
+
+    private SiteStatus.Link aggregateLink(LinkBudget budget) {
+        Selection<PeerTraffic> traffic = selectTraffic(budget.remoteSites());
+        return new SiteStatus.Link(
+                budget.name(),
+                budget.remoteSites(),
+                budget.bitsPerSecond(),
+                8 * traffic.getRate(PeerTraffic::sentBytes),
+                8 * traffic.getRate(PeerTraffic::receivedBytes));
+    }
+
+    private Selection<PeerTraffic> selectTraffic(List<String> sites) {
+        return new Selection<>(sample -> sample.traffic().stream().filter(traffic -> sites.contains(traffic.site())));
+    }
+
+    /** The entries that {@code selector} picks from each worker's samples. */
+    private final class Selection<T> {
+        private final Function<WorkerSample, Stream<T>> selector;
+
+        Selection(Function<WorkerSample, Stream<T>> selector) {
+            this.selector = selector;
+        }
+
+        Stream<T> getCurrent() {
+            return reports.stream().map(WorkerReport::current).flatMap(selector);
+        }
+
+        long getSum(ToLongFunction<T> field) {
+            return getCurrent().mapToLong(field).sum();
+        }
+
+        long getMax(ToLongFunction<T> field) {
+            return getCurrent().mapToLong(field).max().orElse(0);
+        }
+
+        double getRate(ToLongFunction<T> field) {
+            return reports.stream()
+                    .mapToDouble(report -> report.computeRate(
+                            sample -> selector.apply(sample).mapToLong(field).sum()))
+                    .sum();
+        }
+    }
+}

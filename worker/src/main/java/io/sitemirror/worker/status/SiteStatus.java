@@ -1,0 +1,74 @@
+package io.sitemirror.worker.status;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The state of all workers of a site: the output of {@code status --json} and of {@code /status}. */
+public record SiteStatus(
+        String site,
+        List<Worker> workers,
+        List<Flow> flows,
+        List<CheckpointStatus> checkpoints,
+        List<Peer> peers,
+        List<Link> links,
+        Map<String, Integer> problemCounts,
+        List<Problem> problems) {
+    /** The checkpoint age that P5 promises while a link is up. */
+    public static final long MAX_CHECKPOINT_AGE_MS = 10_000;
+
+    /** A member of the site. The figures of one that is not {@code reachable} are missing from all sums. */
+    public record Worker(String address, boolean leader, boolean reachable) {}
+
+    /**
+     * The sum of all workers' {@link FlowStatus} for one origin.
+     *
+     * @param estimatedRecoveryS 0 if current; null if behind and not catching up
+     */
+    public record Flow(
+            String origin,
+            long partitionCount,
+            long activePartitionCount,
+            long blockedPartitionCount,
+            double recordsPerS,
+            double bytesPerS,
+            long backlogRecords,
+            long lagMs,
+            @Nullable Double estimatedRecoveryS) {}
+
+    /** The traffic with one other site, as rates and as cumulative counters per service. */
+    public record Peer(
+            String site,
+            long connectionCount,
+            double sentBitsPerS,
+            double receivedBitsPerS,
+            List<PeerTraffic> services) {}
+
+    /** This site's traffic over a link. Only the site that owns the link sees all of the link's traffic. */
+    public record Link(
+            String name, List<String> remoteSites, long budgetBitsPerS, double sentBitsPerS, double receivedBitsPerS) {}
+
+    /** Returns why positions from sites other than {@code ignoredSites} may be missing or stale; empty if they are current. */
+    public List<String> findReadinessFailures(Collection<String> ignoredSites) {
+        List<String> failures = new ArrayList<>();
+        if (workers.stream().noneMatch(Worker::leader)) {
+            failures.add("The workers have no assignment yet.");
+        }
+        workers.stream()
+                .filter(worker -> !worker.reachable())
+                .forEach(worker -> failures.add("Worker " + worker.address() + " does not answer."));
+        for (CheckpointStatus checkpoint : checkpoints) {
+            if (ignoredSites.contains(checkpoint.source())) {
+                continue;
+            }
+            if (!checkpoint.initialImportComplete()) {
+                failures.add("Positions from " + checkpoint.source() + " are not imported yet.");
+            } else if (checkpoint.ageMs() > MAX_CHECKPOINT_AGE_MS) {
+                failures.add("Positions from " + checkpoint.source() + " are " + checkpoint.ageMs() / 1000 + " s old.");
+            }
+        }
+        return failures;
+    }
+}
