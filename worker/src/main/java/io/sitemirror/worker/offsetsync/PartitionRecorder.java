@@ -1,0 +1,41 @@
+package io.sitemirror.worker.offsetsync;
+
+import io.sitemirror.client.OriginPosition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the events of one copy in log order: an event is recorded only after all records that precede it have been
+ * acknowledged and recorded. No method blocks. After a truncation of the copy, the sink closes the recorder, fences
+ * again and opens a new one.
+ */
+public interface PartitionRecorder {
+    /** Returns the position up to which the copy is complete, or null if it has neither a header nor stored syncs. */
+    @Nullable
+    OriginPosition getResumePosition();
+
+    /**
+     * Records that the stream starts or restarts at {@code position}: the first start, a point of divergence, or the
+     * start of a new incarnation of the origin topic.
+     */
+    void recordStart(OriginPosition position);
+
+    /** Records one acknowledged record without allocating. {@link #recordCopyEnd} follows the last one of a batch. */
+    void recordAppend(long copyOffset, int originLeaderEpoch, long originOffset);
+
+    /**
+     * Records that all records below {@code copyEndOffset} have been recorded, after a batch or a local marker.
+     *
+     * @param localLeaderEpoch the copy's leader epoch as known <em>before</em> the batch was sent, or the leader epoch
+     *     of a marker that was read, or -1. A stale value only costs reads; a later one would hide a truncation.
+     */
+    void recordCopyEnd(long copyEndOffset, int localLeaderEpoch);
+
+    /** Records that the origin has only markers, aborted records or compaction gaps up to {@code nextPosition}. */
+    void recordProgress(OriginPosition nextPosition);
+
+    /** Records that retention deleted the origin's records up to {@code nextPosition} before they were copied. */
+    void recordLoss(OriginPosition nextPosition);
+
+    /** Stores what has been recorded, and releases the recorder. */
+    void close();
+}

@@ -1,0 +1,19 @@
+package io.sitemirror.worker.offsetsync;
+
+import io.sitemirror.worker.runtime.Cancellable;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicIdPartition;
+
+/** Stores the offset syncs of the copies that a sink writes. All calls and callbacks are on one scheduler. */
+public interface SyncRecorder {
+    /**
+     * Takes over the syncs of a copy after a fence: loads the stored state, discards what the log has lost, and replays
+     * the headers from there up to the fence marker. Retries until it succeeds or is cancelled.
+     *
+     * @param partition the copy, with its local topic ID
+     * @param fenceOffset offset of the caller's fence marker
+     * @param fenceLeaderEpoch partition leader epoch of that marker's batch
+     */
+    Cancellable open(
+            TopicIdPartition partition, long fenceOffset, int fenceLeaderEpoch, Consumer<PartitionRecorder> onOpen);
+}
