@@ -1,0 +1,145 @@
+package io.sitemirror.worker.kafka.produce;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.TopicMetadata;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link ProduceClient} for real brokers, confined to one event loop. */
+public final class BrokerProduceClient implements ProduceClient {
+    private static final long DEFAULT_PRODUCER_EXPIRATION_MS =
+            Duration.ofDays(1).toMillis();
+
+    private final Map<Integer, ProduceQueue> queuesByBroker = new HashMap<>();
+    private final List<Runnable> metadataCallbacks = new ArrayList<>();
+    private final KafkaEventLoop eventLoop;
+    private final TopicMetadata metadata;
+    private final ConfigCache minInSyncReplicas;
+    private final ConfigCache producerExpirations;
+    private int metadataVersion;
+
+    public BrokerProduceClient(KafkaEventLoop eventLoop) {
+        this.eventLoop = eventLoop;
+        metadata = eventLoop.getBrokerClient().getMetadata();
+        minInSyncReplicas =
+                new ConfigCache(eventLoop, ConfigResource.Type.TOPIC, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, 1);
+        producerExpirations = new ConfigCache(
+                eventLoop, ConfigResource.Type.BROKER, "producer.id.expiration.ms", DEFAULT_PRODUCER_EXPIRATION_MS);
+        metadata.addUpdateListener(this::onMetadataUpdate);
+    }
+
+    @Override
+    public PartitionAppender createAppender(TopicIdPartition partition) {
+        metadata.addTopic(partition.topic());
+        return new Appender(partition);
+    }
+
+    @Override
+    public void refreshMetadata(Runnable callback) {
+        metadataCallbacks.add(callback);
+        metadata.requestUpdate(true);
+    }
+
+    @Override
+    public long getProducerExpirationMs() {
+        long expirationMs = DEFAULT_PRODUCER_EXPIRATION_MS;
+        for (Node broker : metadata.fetch().nodes()) {
+            // Bootstrap addresses have negative IDs.
+            Long value = broker.id() < 0 ? null : producerExpirations.getValue(broker.idString(), broker.id());
+            if (value != null) {
+                expirationMs = Math.min(expirationMs, value);
+            }
+        }
+        return expirationMs;
+    }
+
+    private void onMetadataUpdate() {
+        metadataVersion++;
+        metadataCallbacks.forEach(eventLoop::execute);
+        metadataCallbacks.clear();
+    }
+
+    private final class Appender implements PartitionAppender {
+        private final TopicIdPartition partition;
+        private MetadataResponse.@Nullable PartitionMetadata cachedState;
+        private int cachedVersion = -1;
+
+        Appender(TopicIdPartition partition) {
+            this.partition = partition;
+        }
+
+        @Override
+        public int getLeaderEpoch() {
+            MetadataResponse.PartitionMetadata state = getState();
+            return state == null ? -1 : state.leaderEpoch.orElse(-1);
+        }
+
+        @Override
+        public @Nullable KafkaException findWriteError() {
+            MetadataResponse.PartitionMetadata state = getState();
+            if (state == null) {
+                return metadata.fetch().unauthorizedTopics().contains(partition.topic())
+                        ? new TopicAuthorizationException(Set.of(partition.topic()))
+                        : new UnknownTopicIdException(
+                                "The metadata has no such partition with topic ID " + partition.topicId() + ".");
+            }
+            if (state.leaderId.isEmpty()) {
+                return new NotLeaderOrFollowerException("The partition has no leader.");
+            }
+            int inSyncCount = state.inSyncReplicaIds.size();
+            if (inSyncCount >= state.replicaIds.size()) {
+                return null;
+            }
+            Long minimum = minInSyncReplicas.getValue(partition.topic(), state.leaderId.get());
+            return minimum != null && inSyncCount >= minimum
+                    ? null
+                    : new NotEnoughReplicasException(
+                            "The partition has %d in-sync replicas, and min.insync.replicas is %s."
+                                    .formatted(inSyncCount, minimum == null ? "unknown" : minimum));
+        }
+
+        @Override
+        public void append(ProduceBatch batch, AppendListener listener) {
+            MetadataResponse.PartitionMetadata state = getState();
+            if (state != null && state.leaderId.isPresent()) {
+                queuesByBroker
+                        .computeIfAbsent(state.leaderId.get(), brokerId -> new ProduceQueue(eventLoop, brokerId))
+                        .add(partition, batch, listener);
+            } else {
+                KafkaException error = requireNonNull(findWriteError());
+                metadata.requestUpdate(false);
+                eventLoop.execute(() -> listener.onRejected(error));
+            }
+        }
+
+        private MetadataResponse.@Nullable PartitionMetadata getState() {
+            if (cachedVersion != metadataVersion) {
+                cachedVersion = metadataVersion;
+                // Another user of the event loop may have removed the topic.
+                metadata.addTopic(partition.topic());
+                cachedState = partition.topicId().equals(metadata.topicIds().get(partition.topic()))
+                        ? metadata.partitionMetadataIfCurrent(partition.topicPartition())
+                                .orElse(null)
+                        : null;
+            }
+            return cachedState;
+        }
+    }
+}

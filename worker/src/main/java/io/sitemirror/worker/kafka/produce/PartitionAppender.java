@@ -1,0 +1,20 @@
+package io.sitemirror.worker.kafka.produce;
+
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/** Appends to one partition. Batches that are submitted in one task share one request per broker. */
+public interface PartitionAppender {
+    /** Returns the leader epoch in the cached metadata, or -1. It changes when the log may have been truncated. */
+    int getLeaderEpoch();
+
+    /**
+     * Returns the error that the cached metadata predicts for an append or a marker, such as a missing leader or too
+     * few in-sync replicas, or null if the partition is writable.
+     */
+    @Nullable
+    KafkaException findWriteError();
+
+    /** Sends {@code batch} once, and calls exactly one method of {@code listener}. */
+    void append(ProduceBatch batch, AppendListener listener);
+}

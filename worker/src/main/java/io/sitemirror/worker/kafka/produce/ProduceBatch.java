@@ -1,0 +1,74 @@
+package io.sitemirror.worker.kafka.produce;
+
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An encoded, non-transactional record batch.
+ *
+ * @param bytes the batch in Kafka's format, which is never modified
+ */
+public record ProduceBatch(ProducerIdentity producer, int baseSequence, int recordCount, ByteBuffer bytes) {
+    /** The size in bytes of a batch without records. */
+    public static final int HEADER_SIZE = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+
+    /** Returns an upper bound of a record's encoded size before compression. */
+    public static int getMaxRecordSize(@Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
+        return DefaultRecord.sizeInBytes(Integer.MAX_VALUE, Long.MAX_VALUE, key, value, headers);
+    }
+
+    /** Returns the base sequence of the following batch. Sequences wrap from {@link Integer#MAX_VALUE} to 0. */
+    public int getNextSequence() {
+        return DefaultRecordBatch.incrementSequence(baseSequence, recordCount);
+    }
+
+    /** Encodes one batch. */
+    public static final class Builder {
+        private final ProducerIdentity producer;
+        private final int baseSequence;
+        private final MemoryRecordsBuilder records;
+
+        /**
+         * Starts a batch.
+         *
+         * @param codec name of the compression type
+         * @param expectedSize initial buffer size in bytes
+         */
+        public Builder(ProducerIdentity producer, int baseSequence, String codec, int expectedSize) {
+            this.producer = producer;
+            this.baseSequence = baseSequence;
+            records = MemoryRecords.builder(
+                    ByteBuffer.allocate(expectedSize),
+                    RecordBatch.MAGIC_VALUE_V2,
+                    Compression.of(codec).build(),
+                    TimestampType.CREATE_TIME,
+                    0,
+                    RecordBatch.NO_TIMESTAMP,
+                    producer.producerId(),
+                    producer.epoch(),
+                    baseSequence);
+        }
+
+        /** Adds a record. Every negative {@code timestamp} is stored as -1, which means that the record has none. */
+        public void addRecord(long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
+            records.append(Math.max(timestamp, RecordBatch.NO_TIMESTAMP), key, value, headers);
+        }
+
+        public ProduceBatch build() {
+            return new ProduceBatch(
+                    producer,
+                    baseSequence,
+                    records.numRecords(),
+                    records.build().buffer());
+        }
+    }
+}

@@ -1,0 +1,15 @@
+package io.sitemirror.worker.kafka.produce;
+
+import org.apache.kafka.common.TopicIdPartition;
+
+/** Writes to partition leaders with {@code acks=all}. Nothing is retried, and no callback runs inside a call. */
+public interface ProduceClient {
+    /** Returns an appender, which holds no resources. */
+    PartitionAppender createAppender(TopicIdPartition partition);
+
+    /** Runs {@code callback} after the next metadata response, which this call requests. */
+    void refreshMetadata(Runnable callback);
+
+    /** Returns the brokers' {@code producer.id.expiration.ms}, or Kafka's default while that is unknown. */
+    long getProducerExpirationMs();
+}

@@ -1,0 +1,165 @@
+package io.sitemirror.worker.kafka.produce;
+
+import io.sitemirror.worker.kafka.BrokerClient;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+
+/**
+ * Combines the batches for one broker into requests, whatever their producer IDs. A broker handles the requests of one
+ * connection serially, including the wait for replication, so each request in flight has its own connection.
+ */
+final class ProduceQueue {
+    private static final int FIRST_CONNECTION_INDEX = 1;
+    private static final int CONNECTION_COUNT = 4;
+    private static final int TARGET_REQUEST_SIZE = 512 * 1024;
+
+    /** The errors that a broker returns only before it has appended. NOT_LEADER_OR_FOLLOWER is not one of them. */
+    private static final Set<Errors> REJECTIONS = EnumSet.of(
+            Errors.NOT_ENOUGH_REPLICAS,
+            Errors.MESSAGE_TOO_LARGE,
+            Errors.RECORD_LIST_TOO_LARGE,
+            Errors.INVALID_RECORD,
+            Errors.INVALID_TIMESTAMP,
+            Errors.CORRUPT_MESSAGE,
+            Errors.TOPIC_AUTHORIZATION_FAILED,
+            Errors.CLUSTER_AUTHORIZATION_FAILED,
+            Errors.INVALID_PRODUCER_EPOCH,
+            Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
+            Errors.UNKNOWN_PRODUCER_ID);
+
+    private record Append(TopicIdPartition partition, ProduceBatch batch, AppendListener listener) {}
+
+    private final ArrayDeque<Append> unsentAppends = new ArrayDeque<>();
+    private final ArrayDeque<Integer> idleConnections = new ArrayDeque<>();
+    private final KafkaEventLoop eventLoop;
+    private final BrokerClient brokers;
+    private final int brokerId;
+
+    ProduceQueue(KafkaEventLoop eventLoop, int brokerId) {
+        this.eventLoop = eventLoop;
+        this.brokerId = brokerId;
+        brokers = eventLoop.getBrokerClient();
+        IntStream.range(FIRST_CONNECTION_INDEX, FIRST_CONNECTION_INDEX + CONNECTION_COUNT)
+                .forEach(idleConnections::add);
+    }
+
+    void add(TopicIdPartition partition, ProduceBatch batch, AppendListener listener) {
+        if (unsentAppends.isEmpty()) {
+            eventLoop.execute(this::sendRequests);
+        }
+        unsentAppends.add(new Append(partition, batch, listener));
+    }
+
+    private void sendRequests() {
+        while (!unsentAppends.isEmpty() && !idleConnections.isEmpty()) {
+            Request request = new Request(idleConnections.pop());
+            while (!unsentAppends.isEmpty() && request.tryAdd(unsentAppends.element())) {
+                unsentAppends.remove();
+            }
+            request.send();
+        }
+    }
+
+    private final class Request {
+        private final ProduceRequestData data = new ProduceRequestData();
+        private final Map<Uuid, TopicProduceData> topics = new HashMap<>();
+        private final Map<TopicPartition, AppendListener> listeners = new HashMap<>();
+        private final int connectionIndex;
+        private long size;
+
+        Request(int connectionIndex) {
+            this.connectionIndex = connectionIndex;
+        }
+
+        /** Adds {@code append} unless the request is full or already has a batch for its partition. */
+        boolean tryAdd(Append append) {
+            TopicIdPartition partition = append.partition();
+            if (size >= TARGET_REQUEST_SIZE
+                    || listeners.putIfAbsent(partition.topicPartition(), append.listener()) != null) {
+                return false;
+            }
+            TopicProduceData topic = topics.get(partition.topicId());
+            if (topic == null) {
+                topic = new TopicProduceData().setName(partition.topic()).setTopicId(partition.topicId());
+                topics.put(partition.topicId(), topic);
+                data.topicData().add(topic);
+            }
+            ByteBuffer bytes = append.batch().bytes();
+            topic.partitionData()
+                    .add(new PartitionProduceData()
+                            .setIndex(partition.partition())
+                            .setRecords(MemoryRecords.readableRecords(bytes)));
+            size += bytes.remaining();
+            return true;
+        }
+
+        void send() {
+            // The broker's timeout is the shorter one, so that it reports the partitions that did replicate.
+            data.setAcks((short) -1).setTimeoutMs(brokers.getRequestTimeoutMs() / 2);
+            brokers.send(brokerId, connectionIndex, ProduceRequest.builder(data), this::onResponse, this::onFailure);
+        }
+
+        private void onResponse(ProduceResponse response) {
+            for (TopicProduceResponse topic : response.data().responses()) {
+                // From version 13, responses have topic IDs instead of names.
+                TopicProduceData requestedTopic = topics.get(topic.topicId());
+                String name = requestedTopic == null ? topic.name() : requestedTopic.name();
+                for (PartitionProduceResponse result : topic.partitionResponses()) {
+                    AppendListener listener = listeners.remove(new TopicPartition(name, result.index()));
+                    if (listener != null) {
+                        reportResult(result, listener);
+                    }
+                }
+            }
+            listeners
+                    .values()
+                    .forEach(listener -> listener.onOutcomeUnknown(new KafkaException(
+                            "The produce response of broker " + brokerId + " omits the partition.")));
+            idleConnections.push(connectionIndex);
+            sendRequests();
+        }
+
+        private void reportResult(PartitionProduceResponse result, AppendListener listener) {
+            if (result.errorCode() == Errors.NONE.code()) {
+                listener.onAppended(result.baseOffset());
+                return;
+            }
+            Errors error = Errors.forCode(result.errorCode());
+            if (REJECTIONS.contains(error)) {
+                listener.onRejected(error.exception(result.errorMessage()));
+            } else {
+                brokers.getMetadata().requestUpdate(false);
+                listener.onOutcomeUnknown(error.exception(result.errorMessage()));
+            }
+        }
+
+        private void onFailure(KafkaException error) {
+            idleConnections.add(connectionIndex);
+            // Their partitions may have other leaders by now, and each request to this broker could take a timeout.
+            List<Append> rejectedAppends = List.copyOf(unsentAppends);
+            unsentAppends.clear();
+            listeners.values().forEach(listener -> listener.onOutcomeUnknown(error));
+            rejectedAppends.forEach(append -> append.listener().onRejected(error));
+        }
+    }
+}

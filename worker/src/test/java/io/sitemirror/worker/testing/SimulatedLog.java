@@ -1,0 +1,362 @@
+package io.sitemirror.worker.testing;
+
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a {@link SimulatedCluster}, with the broker's producer checks. Appends replicate immediately. */
+public final class SimulatedLog {
+    private static final int RETAINED_BATCH_COUNT = 5;
+
+    /** What a partition can do. */
+    public enum Health {
+        WRITABLE,
+        BELOW_MIN_ISR,
+        LEADERLESS
+    }
+
+    private record Entry(LogBatch batch, int baseSequence, int nextSequence, long timestamp) {}
+
+    private static final class ProducerState {
+        final ArrayDeque<Entry> recentBatches = new ArrayDeque<>();
+        short epoch;
+        long lastTimestamp;
+        long transactionStart = -1;
+    }
+
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<Long, ProducerState> producers = new HashMap<>();
+    private final List<Runnable> waiters = new ArrayList<>();
+    private final TreeMap<Integer, Long> epochStarts = new TreeMap<>(Map.of(0, 0L));
+    private final Scheduler clock;
+    private final Uuid topicId;
+    private Health health = Health.WRITABLE;
+    private @Nullable KafkaException appendError;
+    private int maxMessageBytes = Integer.MAX_VALUE;
+    private long startOffset;
+    private long endOffset;
+
+    SimulatedLog(Scheduler clock, Uuid topicId) {
+        this.clock = clock;
+        this.topicId = topicId;
+    }
+
+    public Uuid getTopicId() {
+        return topicId;
+    }
+
+    public long getStartOffset() {
+        return startOffset;
+    }
+
+    public long getEndOffset() {
+        return endOffset;
+    }
+
+    public int getLeaderEpoch() {
+        return epochStarts.lastKey();
+    }
+
+    public Health getHealth() {
+        return health;
+    }
+
+    public long getLastStableOffset() {
+        long offset = endOffset;
+        for (ProducerState producer : producers.values()) {
+            if (producer.transactionStart >= 0) {
+                offset = Math.min(offset, producer.transactionStart);
+            }
+        }
+        return offset;
+    }
+
+    /** Returns up to {@code maxCount} retained batches that end at or after {@code offset}. */
+    public List<LogBatch> getBatches(long offset, int maxCount) {
+        int index = entries.size();
+        while (index > 0 && entries.get(index - 1).batch().lastOffset() >= Math.max(offset, startOffset)) {
+            index--;
+        }
+        return entries.subList(index, entries.size()).stream()
+                .limit(maxCount)
+                .map(Entry::batch)
+                .toList();
+    }
+
+    /** Returns the records that a {@code read_uncommitted} consumer gets, and those that retention has deleted. */
+    public List<LogRecord> getRecordHistory() {
+        return entries.stream()
+                .flatMap(entry -> entry.batch().readRecords().stream())
+                .toList();
+    }
+
+    /** Appends {@code records} without a producer ID, assigns their offsets, and returns the first. */
+    public long appendRecords(List<LogRecord> records) {
+        return addRecords(
+                new ProducerIdentity("", -1, (short) -1), LogBatch.Kind.NON_TRANSACTIONAL, "none", -1, -1, records);
+    }
+
+    /** Appends {@code records} in a transaction that {@link #appendMarker} ends, and returns the first offset. */
+    public long appendTransactionalRecords(ProducerIdentity producer, List<LogRecord> records) {
+        checkEpoch(producer);
+        return addRecords(producer, LogBatch.Kind.TRANSACTIONAL, "none", -1, -1, records);
+    }
+
+    /** Appends a marker, unless the partition knows a newer epoch of {@code producer}. */
+    public void appendMarker(ProducerIdentity producer, boolean commit) {
+        if (!isFenced(producer)) {
+            LogBatch.Kind kind = commit ? LogBatch.Kind.COMMIT_MARKER : LogBatch.Kind.ABORT_MARKER;
+            addEntry(new Entry(createBatch(producer, kind, "none", List.of()), -1, -1, clock.getCurrentTimeMillis()));
+        }
+    }
+
+    /** Handles a produce request: returns the base offset, or throws the broker's error. */
+    public long appendBatch(ProduceBatch batch) {
+        KafkaException error = appendError != null ? appendError : findWriteError();
+        if (error != null) {
+            throw error;
+        }
+        if (batch.bytes().remaining() > maxMessageBytes) {
+            throw new RecordTooLargeException("The batch exceeds " + maxMessageBytes + " bytes.");
+        }
+        checkEpoch(batch.producer());
+        ProducerState state = producers.get(batch.producer().producerId());
+        if (state != null) {
+            int expectedSequence = 0;
+            if (state.epoch == batch.producer().epoch()) {
+                for (Entry entry : state.recentBatches) {
+                    if (entry.baseSequence() == batch.baseSequence()
+                            && entry.nextSequence() == batch.getNextSequence()) {
+                        return entry.batch().baseOffset();
+                    }
+                    expectedSequence = entry.nextSequence();
+                }
+            }
+            if (batch.baseSequence() != expectedSequence) {
+                throw new OutOfOrderSequenceException("Expected sequence " + expectedSequence + ".");
+            }
+        }
+        RecordBatch decoded = MemoryRecords.readableRecords(batch.bytes()).firstBatch();
+        List<LogRecord> records = new ArrayList<>();
+        decoded.forEach(record ->
+                records.add(new LogRecord(0, record.timestamp(), record.key(), record.value(), record.headers())));
+        return addRecords(
+                batch.producer(),
+                LogBatch.Kind.NON_TRANSACTIONAL,
+                decoded.compressionType().name,
+                batch.baseSequence(),
+                batch.getNextSequence(),
+                records);
+    }
+
+    /** Changes the health. Losing or gaining the leader starts a leader epoch. */
+    public void setHealth(Health newHealth) {
+        if ((health == Health.LEADERLESS) != (newHealth == Health.LEADERLESS)) {
+            electLeader();
+        }
+        health = newHealth;
+        notifyWaiters();
+    }
+
+    /** Rejects produce requests, but not markers, with {@code error} until it is set to null. */
+    public void setAppendError(@Nullable KafkaException error) {
+        appendError = error;
+    }
+
+    public void setMaxMessageBytes(int size) {
+        maxMessageBytes = size;
+    }
+
+    /** Starts a leader epoch. */
+    public void electLeader() {
+        epochStarts.put(getLeaderEpoch() + 1, endOffset);
+    }
+
+    /** Advances the log start, as retention does. */
+    public void deleteRecordsBefore(long offset) {
+        startOffset = Math.max(startOffset, Math.min(offset, endOffset));
+        notifyWaiters();
+    }
+
+    /** Loses the batches that end at or after {@code offset}, rebuilds producer state, and starts a leader epoch. */
+    public void truncate(long offset) {
+        int nextEpoch = getLeaderEpoch() + 1;
+        entries.removeIf(
+                entry -> entry.batch().lastOffset() >= offset && entry.batch().baseOffset() >= startOffset);
+        endOffset =
+                entries.isEmpty() ? 0 : entries.get(entries.size() - 1).batch().lastOffset() + 1;
+        epochStarts.values().removeIf(start -> start >= endOffset);
+        epochStarts.put(nextEpoch, endOffset);
+        producers.clear();
+        entries.forEach(this::updateProducerState);
+        notifyWaiters();
+    }
+
+    /** Removes the records that {@code isObsolete} selects, as compaction does. Their batches remain, possibly empty. */
+    public void compact(Predicate<LogRecord> isObsolete) {
+        entries.replaceAll(entry -> new Entry(
+                filterRecords(entry.batch(), isObsolete.negate()),
+                entry.baseSequence(),
+                entry.nextSequence(),
+                entry.timestamp()));
+    }
+
+    /** Answers OffsetsForLeaderEpoch. */
+    public LogPosition findEpochEnd(int leaderEpoch) {
+        if (leaderEpoch == getLeaderEpoch()) {
+            return new LogPosition(leaderEpoch, endOffset);
+        }
+        Map.Entry<Integer, Long> next = epochStarts.higherEntry(leaderEpoch);
+        return next == null
+                ? new LogPosition(-1, -1)
+                : new LogPosition(
+                        Objects.requireNonNullElse(epochStarts.floorKey(leaderEpoch), leaderEpoch), next.getValue());
+    }
+
+    static LogBatch filterRecords(LogBatch batch, Predicate<LogRecord> isRetained) {
+        List<LogRecord> records =
+                batch.readRecords().stream().filter(isRetained).toList();
+        return new LogBatch(
+                batch.baseOffset(),
+                batch.lastOffset(),
+                batch.leaderEpoch(),
+                batch.producerId(),
+                batch.producerEpoch(),
+                batch.kind(),
+                batch.codec(),
+                batch.size(),
+                () -> RecordIterator.of(records));
+    }
+
+    @Nullable
+    KafkaException findWriteError() {
+        return switch (health) {
+            case WRITABLE -> null;
+            case BELOW_MIN_ISR -> new NotEnoughReplicasException("The partition is below min.insync.replicas.");
+            case LEADERLESS -> new NotLeaderOrFollowerException("The partition has no leader.");
+        };
+    }
+
+    boolean isAborted(LogBatch batch) {
+        return batch.kind() == LogBatch.Kind.TRANSACTIONAL
+                && getBatches(batch.lastOffset(), Integer.MAX_VALUE).stream()
+                        .filter(next -> next.isMarker() && next.producerId() == batch.producerId())
+                        .limit(1)
+                        .anyMatch(marker -> marker.kind() == LogBatch.Kind.ABORT_MARKER);
+    }
+
+    void expireProducers(long expirationMs) {
+        producers
+                .values()
+                .removeIf(state -> state.transactionStart < 0
+                        && clock.getCurrentTimeMillis() - state.lastTimestamp >= expirationMs);
+    }
+
+    /** Runs {@code waiter} once, after the next change. */
+    void awaitChange(Runnable waiter) {
+        waiters.add(waiter);
+    }
+
+    private void notifyWaiters() {
+        waiters.forEach(clock::execute);
+        waiters.clear();
+    }
+
+    private boolean isFenced(ProducerIdentity producer) {
+        ProducerState state = producers.get(producer.producerId());
+        return state != null && state.epoch > producer.epoch();
+    }
+
+    private void checkEpoch(ProducerIdentity producer) {
+        if (isFenced(producer)) {
+            throw new InvalidProducerEpochException("Epoch " + producer.epoch() + " is fenced.");
+        }
+    }
+
+    private long addRecords(
+            ProducerIdentity producer,
+            LogBatch.Kind kind,
+            String codec,
+            int baseSequence,
+            int nextSequence,
+            List<LogRecord> records) {
+        List<LogRecord> stored = new ArrayList<>();
+        long maxTimestamp = -1;
+        for (LogRecord record : records) {
+            stored.add(new LogRecord(
+                    endOffset + stored.size(), record.timestamp(), record.key(), record.value(), record.headers()));
+            maxTimestamp = Math.max(maxTimestamp, record.timestamp());
+        }
+        addEntry(new Entry(createBatch(producer, kind, codec, stored), baseSequence, nextSequence, maxTimestamp));
+        return stored.get(0).offset();
+    }
+
+    private LogBatch createBatch(ProducerIdentity producer, LogBatch.Kind kind, String codec, List<LogRecord> records) {
+        int size = ProduceBatch.HEADER_SIZE;
+        for (LogRecord record : records) {
+            size += ProduceBatch.getMaxRecordSize(record.key(), record.value(), record.headers());
+        }
+        return new LogBatch(
+                endOffset,
+                endOffset + Math.max(0, records.size() - 1),
+                getLeaderEpoch(),
+                producer.producerId(),
+                producer.epoch(),
+                kind,
+                codec,
+                size,
+                () -> RecordIterator.of(records));
+    }
+
+    private void addEntry(Entry entry) {
+        entries.add(entry);
+        endOffset = entry.batch().lastOffset() + 1;
+        updateProducerState(entry);
+        notifyWaiters();
+    }
+
+    private void updateProducerState(Entry entry) {
+        LogBatch batch = entry.batch();
+        if (batch.producerId() < 0) {
+            return;
+        }
+        ProducerState state = producers.computeIfAbsent(batch.producerId(), id -> new ProducerState());
+        if (state.epoch != batch.producerEpoch()) {
+            state.epoch = batch.producerEpoch();
+            state.recentBatches.clear();
+        }
+        state.lastTimestamp = entry.timestamp();
+        if (batch.isMarker()) {
+            state.transactionStart = -1;
+        } else if (batch.kind() == LogBatch.Kind.NON_TRANSACTIONAL) {
+            state.recentBatches.add(entry);
+            if (state.recentBatches.size() > RETAINED_BATCH_COUNT) {
+                state.recentBatches.remove();
+            }
+        } else if (state.transactionStart < 0) {
+            state.transactionStart = batch.baseOffset();
+        }
+    }
+}

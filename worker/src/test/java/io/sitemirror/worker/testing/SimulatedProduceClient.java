@@ -1,0 +1,78 @@
+package io.sitemirror.worker.testing;
+
+import io.sitemirror.worker.kafka.produce.AppendListener;
+import io.sitemirror.worker.kafka.produce.PartitionAppender;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.kafka.produce.ProduceClient;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.util.Optional;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
+import org.jspecify.annotations.Nullable;
+
+/** Produces to a {@link SimulatedCluster} by topic ID. Its metadata is always current. */
+final class SimulatedProduceClient implements ProduceClient {
+    private final SimulatedCluster cluster;
+    private final Scheduler process;
+
+    SimulatedProduceClient(SimulatedCluster cluster, Scheduler process) {
+        this.cluster = cluster;
+        this.process = process;
+    }
+
+    @Override
+    public PartitionAppender createAppender(TopicIdPartition partition) {
+        return new PartitionAppender() {
+            @Override
+            public int getLeaderEpoch() {
+                return findLog().map(SimulatedLog::getLeaderEpoch).orElse(-1);
+            }
+
+            @Override
+            public @Nullable KafkaException findWriteError() {
+                return findLog().isEmpty()
+                        ? createMissingTopicError()
+                        : findLog().get().findWriteError();
+            }
+
+            @Override
+            public void append(ProduceBatch batch, AppendListener listener) {
+                cluster.sendRequest(
+                        process,
+                        () -> findLog()
+                                .orElseThrow(this::createMissingTopicError)
+                                .appendBatch(batch),
+                        listener::onAppended,
+                        error -> {
+                            if (error instanceof RetriableException && !(error instanceof NotEnoughReplicasException)) {
+                                listener.onOutcomeUnknown(error);
+                            } else {
+                                listener.onRejected(error);
+                            }
+                        });
+            }
+
+            private Optional<SimulatedLog> findLog() {
+                return Optional.ofNullable(cluster.getLog(partition.topicPartition()))
+                        .filter(log -> log.getTopicId().equals(partition.topicId()));
+            }
+
+            private KafkaException createMissingTopicError() {
+                return new UnknownTopicIdException("Partition " + partition + " does not exist.");
+            }
+        };
+    }
+
+    @Override
+    public void refreshMetadata(Runnable callback) {
+        cluster.runAtBroker(() -> process.execute(callback));
+    }
+
+    @Override
+    public long getProducerExpirationMs() {
+        return cluster.getProducerExpiration().toMillis();
+    }
+}

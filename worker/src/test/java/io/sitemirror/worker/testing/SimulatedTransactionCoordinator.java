@@ -1,0 +1,230 @@
+package io.sitemirror.worker.testing;
+
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.TransactionClient;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transaction coordinator of a {@link SimulatedCluster}. Markers arrive after the commit has returned. That of a
+ * leaderless partition is skipped, and a partition below min-ISR blocks the transactional ID.
+ */
+public final class SimulatedTransactionCoordinator {
+    private static final Duration RETRY_BACKOFF = Duration.ofMillis(20);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Map<String, Transaction> transactions = new HashMap<>();
+    private final SimulatedCluster cluster;
+    private long nextProducerId = 1_000;
+    private short initialEpoch;
+    private double markerLossProbability;
+
+    SimulatedTransactionCoordinator(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Sets the first epoch of new transactional IDs, which brings epoch exhaustion within reach of a test. */
+    public void setInitialEpoch(int epoch) {
+        initialEpoch = (short) epoch;
+    }
+
+    /** Sets the probability that a partition is leaderless just when its marker is due. */
+    public void setMarkerLossProbability(double probability) {
+        markerLossProbability = probability;
+    }
+
+    TransactionClient createClient(Scheduler process) {
+        return new Client(process);
+    }
+
+    private Transaction getTransaction(ProducerIdentity producer) {
+        Transaction transaction = transactions.get(producer.transactionalId());
+        if (transaction == null || transaction.producer.producerId() != producer.producerId()) {
+            throw new InvalidPidMappingException("Producer ID " + producer.producerId() + " is not current.");
+        }
+        if (transaction.producer.epoch() != producer.epoch()) {
+            throw new ProducerFencedException("Epoch " + producer.epoch() + " is fenced.");
+        }
+        transaction.checkMarkersWritten();
+        return transaction;
+    }
+
+    private final class Transaction {
+        private ProducerIdentity producer;
+        private Set<TopicPartition> partitions = new LinkedHashSet<>();
+        private Duration timeout;
+        private long deadlineNanos;
+        private int pendingMarkerCount;
+        private @Nullable Boolean lastResult;
+
+        Transaction(String transactionalId) {
+            producer = new ProducerIdentity(transactionalId, nextProducerId++, (short) (initialEpoch - 1));
+        }
+
+        ProducerIdentity initProducer(Duration transactionTimeout) {
+            abortIfOpen();
+            checkMarkersWritten();
+            if (producer.epoch() >= Short.MAX_VALUE - 1) {
+                producer = new ProducerIdentity(producer.transactionalId(), nextProducerId++, (short) -1);
+            }
+            bumpEpoch();
+            timeout = transactionTimeout;
+            lastResult = null;
+            return producer;
+        }
+
+        Map<TopicPartition, KafkaException> addPartitions(Collection<TopicPartition> additions) {
+            Map<TopicPartition, KafkaException> rejections = new LinkedHashMap<>();
+            additions.stream()
+                    .filter(partition -> cluster.getLog(partition) == null)
+                    .forEach(partition -> rejections.put(partition, new UnknownTopicOrPartitionException()));
+            if (rejections.isEmpty()) {
+                if (partitions.isEmpty()) {
+                    startTimeout();
+                }
+                partitions.addAll(additions);
+            }
+            return rejections;
+        }
+
+        boolean end(boolean commit) {
+            if (partitions.isEmpty() && !Objects.equals(lastResult, commit)) {
+                throw new InvalidTxnStateException("No transaction is open.");
+            }
+            lastResult = commit;
+            pendingMarkerCount = partitions.size();
+            partitions.forEach(partition -> sendMarker(partition, producer, commit));
+            partitions = new LinkedHashSet<>();
+            return commit;
+        }
+
+        void checkMarkersWritten() {
+            if (pendingMarkerCount > 0) {
+                throw new ConcurrentTransactionsException(pendingMarkerCount + " markers are pending.");
+            }
+        }
+
+        private void startTimeout() {
+            Scheduler clock = cluster.getSimulation();
+            deadlineNanos = clock.getNanoTime() + timeout.toNanos();
+            clock.schedule(timeout, () -> {
+                if (clock.getNanoTime() >= deadlineNanos) {
+                    abortIfOpen();
+                }
+            });
+        }
+
+        private void abortIfOpen() {
+            if (!partitions.isEmpty()) {
+                bumpEpoch();
+                end(false);
+            }
+        }
+
+        private void bumpEpoch() {
+            producer = new ProducerIdentity(
+                    producer.transactionalId(), producer.producerId(), (short) (producer.epoch() + 1));
+        }
+
+        private void sendMarker(TopicPartition partition, ProducerIdentity identity, boolean commit) {
+            cluster.runAtBroker(() -> {
+                SimulatedLog log = cluster.getLog(partition);
+                SimulatedLog.Health health = log == null ? SimulatedLog.Health.LEADERLESS : log.getHealth();
+                if (health == SimulatedLog.Health.BELOW_MIN_ISR) {
+                    log.awaitChange(() -> sendMarker(partition, identity, commit));
+                    return;
+                }
+                if (health == SimulatedLog.Health.WRITABLE
+                        && cluster.getRandom().nextDouble() >= markerLossProbability) {
+                    log.appendMarker(identity, commit);
+                }
+                pendingMarkerCount--;
+            });
+        }
+    }
+
+    private final class Client implements TransactionClient {
+        private static final String OFFSETS_TOPIC = "__consumer_offsets";
+
+        private final Scheduler process;
+
+        Client(Scheduler process) {
+            this.process = process;
+        }
+
+        @Override
+        public void initProducer(
+                String transactionalId,
+                Duration timeout,
+                Consumer<ProducerIdentity> onSuccess,
+                Consumer<KafkaException> onFailure) {
+            sendRequest(
+                    () -> transactions
+                            .computeIfAbsent(transactionalId, Transaction::new)
+                            .initProducer(timeout),
+                    onSuccess,
+                    onFailure);
+        }
+
+        @Override
+        public void addPartitions(
+                ProducerIdentity producer,
+                Collection<TopicPartition> partitions,
+                Consumer<Map<TopicPartition, KafkaException>> onResult,
+                Consumer<KafkaException> onFailure) {
+            List<TopicPartition> additions = List.copyOf(partitions);
+            sendRequest(() -> getTransaction(producer).addPartitions(additions), onResult, onFailure);
+        }
+
+        @Override
+        public void addOffsets(
+                ProducerIdentity producer, String groupId, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+            int partitionCount = 1;
+            while (cluster.getLog(new TopicPartition(OFFSETS_TOPIC, partitionCount)) != null) {
+                partitionCount++;
+            }
+            TopicPartition partition = new TopicPartition(OFFSETS_TOPIC, Math.abs(groupId.hashCode() % partitionCount));
+            addPartitions(producer, List.of(partition), rejections -> onSuccess.run(), onFailure);
+        }
+
+        @Override
+        public void endTransaction(
+                ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+            sendRequest(() -> getTransaction(producer).end(commit), result -> onSuccess.run(), onFailure);
+        }
+
+        private <T> void sendRequest(Supplier<T> handler, Consumer<T> onResult, Consumer<KafkaException> onFailure) {
+            retryUntil(process.getNanoTime() + RETRY_TIMEOUT.toNanos(), handler, onResult, onFailure);
+        }
+
+        private <T> void retryUntil(
+                long deadlineNanos, Supplier<T> handler, Consumer<T> onResult, Consumer<KafkaException> onFailure) {
+            cluster.sendRequest(process, handler, onResult, error -> {
+                if (error instanceof RetriableException && process.getNanoTime() < deadlineNanos) {
+                    process.schedule(RETRY_BACKOFF, () -> retryUntil(deadlineNanos, handler, onResult, onFailure));
+                } else {
+                    onFailure.accept(error);
+                }
+            });
+        }
+    }
+}
