@@ -2,11 +2,19 @@ package io.sitemirror.worker.config;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One site. */
 public record SiteConfig(
         @Setting(description = "Seed addresses of the site's workers. The other workers are discovered.")
         List<HostPort> workers,
+
+        @Setting(
+                description =
+                        "The ID of the site's Kafka cluster. Without it, the first ID seen is stored and any other is refused; set it to accept a rebuilt cluster.",
+                defaultValue = "null")
+        @Nullable
+        String clusterId,
 
         @Setting(
                 description =

@@ -21,6 +21,9 @@ import org.apache.kafka.common.requests.FindCoordinatorResponse;
 public final class CoordinatorClient {
     private static final int MAX_KEYS_PER_LOOKUP = 2_000;
 
+    /** Shorter than a group session, so that one paused broker does not end a membership. */
+    private static final int LOOKUP_TIMEOUT_MS = 2_000;
+
     private record WaitingRequest(IntConsumer onCoordinator, Consumer<KafkaException> onFailure) {}
 
     private final Map<String, Integer> coordinatorIds = new HashMap<>();
@@ -85,6 +88,7 @@ public final class CoordinatorClient {
                 0,
                 new FindCoordinatorRequest.Builder(
                         new FindCoordinatorRequestData().setKeyType(type.id()).setCoordinatorKeys(keys)),
+                LOOKUP_TIMEOUT_MS,
                 (FindCoordinatorResponse response) -> {
                     response.coordinators().forEach(this::onLookupResult);
                     finishLookup();
