@@ -3,8 +3,7 @@ package io.sitemirror.worker.kafka.fetch;
 import java.util.List;
 
 /**
- * The result of one fetch for one cursor. Its batches and their records reference the whole fetch response, so a
- * listener copies what it keeps for long.
+ * The result of one fetch for one cursor. Its batches and their uncompressed records share one buffer.
  *
  * @param batches in offset order
  * @param nextPosition where the next chunk starts; it also passes omitted aborted batches

@@ -1,0 +1,120 @@
+package io.sitemirror.worker.kafka.fetch;
+
+import io.sitemirror.worker.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+
+/** Groups per-partition queries into one request per leader, and retries each until it has a result of type T. */
+abstract class BatchedLookup<T> {
+    /** One partition of a request; {@code argument} is a timestamp or a leader epoch. */
+    record PartitionQuery(TopicPartition partition, int currentLeaderEpoch, long argument) {}
+
+    record PartitionResult<T>(short errorCode, T value) {}
+
+    private final FetchContext context;
+    private final int connectionIndex;
+    private List<Query> unsentQueries = new ArrayList<>();
+
+    BatchedLookup(FetchContext context, int connectionIndex) {
+        this.context = context;
+        this.connectionIndex = connectionIndex;
+    }
+
+    abstract AbstractRequest.Builder<?> createRequest(List<PartitionQuery> queries);
+
+    abstract Map<TopicPartition, PartitionResult<T>> parseResponse(AbstractResponse response);
+
+    final Cancellable submitQuery(
+            TopicPartition partition, long argument, Consumer<T> onResult, Consumer<KafkaException> onError) {
+        Query query = new Query(partition, argument, onResult, onError);
+        enqueueQuery(query);
+        return () -> query.cancelled = true;
+    }
+
+    private void enqueueQuery(Query query) {
+        if (unsentQueries.isEmpty()) {
+            context.getScheduler().execute(this::sendRequests);
+        }
+        unsentQueries.add(query);
+    }
+
+    private void sendRequests() {
+        List<Query> queries = unsentQueries;
+        unsentQueries = new ArrayList<>();
+        Map<Integer, Batch> batches = new HashMap<>();
+        for (Query query : queries) {
+            if (query.cancelled) {
+                continue;
+            }
+            FetchContext.Leader leader = context.findLeader(query.partition);
+            if (leader == null) {
+                query.retry.scheduleWithoutLeader(query.partition.topic(), Uuid.ZERO_UUID);
+            } else {
+                batches.computeIfAbsent(leader.brokerId(), id -> new Batch()).addQuery(query, leader.epoch());
+            }
+        }
+        batches.forEach((brokerId, batch) -> context.getClient()
+                .send(brokerId, connectionIndex, createRequest(batch.partitions), batch::onResponse, batch::onFailure));
+    }
+
+    private final class Batch {
+        private final Map<TopicPartition, Query> queries = new HashMap<>();
+        private final List<PartitionQuery> partitions = new ArrayList<>();
+
+        void addQuery(Query query, int currentLeaderEpoch) {
+            if (queries.putIfAbsent(query.partition, query) == null) {
+                partitions.add(new PartitionQuery(query.partition, currentLeaderEpoch, query.argument));
+            } else {
+                // Brokers reject a request that names a partition twice.
+                enqueueQuery(query);
+            }
+        }
+
+        void onResponse(AbstractResponse response) {
+            Map<TopicPartition, PartitionResult<T>> results = parseResponse(response);
+            for (Query query : queries.values()) {
+                PartitionResult<T> result = results.get(query.partition);
+                if (result == null) {
+                    query.retry.scheduleAfterError(null);
+                } else if (result.errorCode() != Errors.NONE.code()) {
+                    query.retry.scheduleAfterError(
+                            Errors.forCode(result.errorCode()).exception());
+                } else if (!query.cancelled) {
+                    query.onResult.accept(result.value());
+                }
+            }
+        }
+
+        void onFailure(KafkaException failure) {
+            queries.values().forEach(query -> query.retry.scheduleAfterError(failure));
+        }
+    }
+
+    private final class Query {
+        private final TopicPartition partition;
+        private final long argument;
+        private final Consumer<T> onResult;
+        private final FetchContext.Retry retry;
+        private boolean cancelled;
+
+        Query(TopicPartition partition, long argument, Consumer<T> onResult, Consumer<KafkaException> onError) {
+            this.partition = partition;
+            this.argument = argument;
+            this.onResult = onResult;
+            retry = context.new Retry(() -> enqueueQuery(this), error -> {
+                if (!cancelled) {
+                    onError.accept(error);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,295 @@
+package io.sitemirror.worker.kafka.fetch;
+
+import io.sitemirror.worker.runtime.Cancellable;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.message.FetchResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The position of one cursor and its reaction to fetch results.
+ *
+ * <p>A cursor is in exactly one state: in a {@link CatchUpFetcher}, in a {@link TailFetcher}, waiting for a retry or an
+ * offset lookup, or detached. Pausing only sets a flag; the cursor is detached when it would next be fetched or receive
+ * data, so a short pause costs nothing.
+ */
+final class BrokerCursor implements LogCursor {
+    private static final int MAX_EPOCH_HISTORY = 8;
+
+    private final FetchContext context;
+    private final LogReader reader;
+    private final TopicPartition partition;
+    private final IsolationLevel isolation;
+    private final LogListener listener;
+    private final FetchContext.Retry retry;
+
+    /** By leader epoch, the position before the first delivered batch of that epoch. */
+    private final TreeMap<Integer, LogPosition> epochStarts = new TreeMap<>();
+
+    private Fetcher.PartitionKey key;
+    private LogPosition position;
+    private FetchContext.Leader leader = new FetchContext.Leader(-1, LogReader.UNKNOWN_EPOCH);
+    private TailFetcher.@Nullable Member sessionMember;
+    private Cancellable lookup = () -> {};
+    private long caughtUpNanos = Long.MIN_VALUE;
+    private long logStartOffset = -1;
+    private long lastStableOffset = -1;
+    private long highWatermark = -1;
+    private boolean paused;
+    private boolean detached;
+    private boolean cancelled;
+
+    BrokerCursor(
+            FetchContext context,
+            LogReader reader,
+            TopicIdPartition partition,
+            LogPosition position,
+            IsolationLevel isolation,
+            LogListener listener) {
+        this.context = context;
+        this.reader = reader;
+        this.partition = partition.topicPartition();
+        this.position = position;
+        this.isolation = isolation;
+        this.listener = listener;
+        key = new Fetcher.PartitionKey(partition.topicId(), partition.partition());
+        retry = context.new Retry(this::requestFetch, this::reportError);
+    }
+
+    @Override
+    public void pause() {
+        paused = true;
+    }
+
+    @Override
+    public void resume() {
+        paused = false;
+        if (detached) {
+            detached = false;
+            context.getScheduler().execute(this::requestFetch);
+        }
+    }
+
+    @Override
+    public void cancel() {
+        cancelled = true;
+        lookup.cancel();
+        leaveSession();
+    }
+
+    @Override
+    public long getCaughtUpNanos() {
+        if (sessionMember != null) {
+            caughtUpNanos = Math.max(caughtUpNanos, sessionMember.getCaughtUpNanos());
+        }
+        return caughtUpNanos;
+    }
+
+    Fetcher.PartitionKey getKey() {
+        return key;
+    }
+
+    LogPosition getPosition() {
+        return position;
+    }
+
+    int getCurrentLeaderEpoch() {
+        return leader.epoch();
+    }
+
+    long getReadableEndOffset(PartitionData data) {
+        return isolation == IsolationLevel.READ_COMMITTED ? data.lastStableOffset() : data.highWatermark();
+    }
+
+    boolean hasLeaderMoved() {
+        FetchContext.Leader current = cancelled ? null : context.findLeader(partition);
+        return current != null && current.brokerId() != leader.brokerId();
+    }
+
+    /** Returns whether the cursor is paused or cancelled, in which case the caller drops its reference. */
+    boolean detachIfInactive() {
+        detached = paused || cancelled;
+        return detached;
+    }
+
+    void joinSession(TailFetcher.Member member) {
+        sessionMember = member;
+    }
+
+    void leaveSession() {
+        caughtUpNanos = getCaughtUpNanos();
+        if (sessionMember != null) {
+            sessionMember.removeFromSession();
+            sessionMember = null;
+        }
+    }
+
+    /** Queues the cursor at its leader's catch-up fetcher. */
+    void requestFetch() {
+        if (detachIfInactive()) {
+            return;
+        }
+        FetchContext.Leader current = context.findLeader(partition);
+        Uuid currentTopicId = context.findTopicId(partition.topic());
+        if (key.topicId().equals(Uuid.ZERO_UUID)) {
+            key = new Fetcher.PartitionKey(currentTopicId, key.partition());
+        }
+        if (current == null || !currentTopicId.equals(key.topicId())) {
+            retry.scheduleWithoutLeader(partition.topic(), key.topicId());
+        } else {
+            leader = current;
+            context.getFetchers(leader.brokerId(), isolation).catchUp().addCursor(this);
+        }
+    }
+
+    void retryFetch(@Nullable KafkaException error) {
+        if (!detachIfInactive()) {
+            retry.scheduleAfterError(error);
+        }
+    }
+
+    /**
+     * Handles the result of a fetch at this cursor's position and moves to the next state.
+     *
+     * @return false if the result has no records although the log has; the cursor then stays with the caller
+     */
+    boolean handleOwnFetch(PartitionData data, long sentNanos) {
+        if (detachIfInactive()) {
+            return true;
+        }
+        if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+            lookUpOffset(LogReader.EARLIEST_TIMESTAMP, this::compareWithLogStart);
+        } else if (data.errorCode() != Errors.NONE.code()) {
+            retryFetch(Errors.forCode(data.errorCode()).exception());
+        } else if (FetchResponse.isDivergingEpoch(data)) {
+            rewindTo(findDivergence(data.divergingEpoch()));
+        } else {
+            FetchedPartition fetched = new FetchedPartition(data, position, context.getDecompressionBuffers());
+            if (fetched.getCorruption() != null) {
+                retryFetch(fetched.getCorruption());
+            } else if (fetched.isEmpty() && position.offset() < getReadableEndOffset(data)) {
+                return false;
+            } else if (handleSharedFetch(fetched, sentNanos) && !cancelled) {
+                context.getFetchers(leader.brokerId(), isolation).tail().addCursor(this);
+            } else {
+                requestFetch();
+            }
+        }
+        return true;
+    }
+
+    /** Delivers the part of {@code fetched} that follows the position, and returns whether it reached the log's end. */
+    boolean handleSharedFetch(FetchedPartition fetched, long sentNanos) {
+        LogChunk chunk = paused || cancelled ? null : fetched.createChunk(position);
+        if (chunk == null) {
+            return false;
+        }
+        retry.resetBackoff();
+        boolean changed = chunk.nextPosition().offset() != position.offset()
+                || chunk.logStartOffset() != logStartOffset
+                || chunk.lastStableOffset() != lastStableOffset
+                || chunk.highWatermark() != highWatermark;
+        if (chunk.nextPosition().leaderEpoch() != position.leaderEpoch()) {
+            recordEpochStarts(chunk);
+        }
+        position = chunk.nextPosition();
+        logStartOffset = chunk.logStartOffset();
+        lastStableOffset = chunk.lastStableOffset();
+        highWatermark = chunk.highWatermark();
+        boolean atEnd = position.offset() >= getReadableEndOffset(fetched.getData());
+        if (atEnd) {
+            caughtUpNanos = Math.max(caughtUpNanos, sentNanos);
+        }
+        if (changed) {
+            listener.onChunk(chunk);
+        }
+        return atEnd;
+    }
+
+    private void recordEpochStarts(LogChunk chunk) {
+        LogPosition previous = position;
+        for (LogBatch batch : chunk.batches()) {
+            if (batch.leaderEpoch() != previous.leaderEpoch()) {
+                epochStarts.putIfAbsent(batch.leaderEpoch(), previous);
+            }
+            previous = new LogPosition(batch.leaderEpoch(), batch.lastOffset() + 1);
+        }
+        while (epochStarts.size() > MAX_EPOCH_HISTORY) {
+            epochStarts.pollFirstEntry();
+        }
+    }
+
+    /** The histories agree until the common epoch ends in either of them. */
+    private LogPosition findDivergence(EpochEndOffset commonEpoch) {
+        long offset = Math.min(commonEpoch.endOffset(), position.offset());
+        Map.Entry<Integer, LogPosition> lostEpoch = epochStarts.higherEntry(commonEpoch.epoch());
+        return lostEpoch != null && lostEpoch.getValue().offset() <= offset
+                ? lostEpoch.getValue()
+                : new LogPosition(commonEpoch.epoch(), offset);
+    }
+
+    private void rewindTo(LogPosition divergence) {
+        long previousOffset = position.offset();
+        position = divergence;
+        epochStarts.values().removeIf(start -> start.offset() >= divergence.offset());
+        listener.onTruncation(previousOffset, divergence);
+        requestFetch();
+    }
+
+    private void compareWithLogStart(long startOffset) {
+        long offset = position.offset();
+        if (offset < startOffset) {
+            position = LogPosition.ofOffset(startOffset);
+            listener.onRecordsDeleted(offset, startOffset);
+            requestFetch();
+        } else if (position.leaderEpoch() == LogReader.UNKNOWN_EPOCH) {
+            lookUpOffset(LogReader.LATEST_TIMESTAMP, this::compareWithLogEnd);
+        } else {
+            // A broker that knows the epoch reports a divergence instead. This one may be a deposed leader.
+            retryFetch(new OffsetOutOfRangeException("Broker " + leader.brokerId() + " does not know leader epoch "
+                    + position.leaderEpoch() + " of " + partition + " at offset " + offset));
+        }
+    }
+
+    private void compareWithLogEnd(long endOffset) {
+        if (position.offset() > endOffset) {
+            rewindTo(LogPosition.ofOffset(endOffset));
+        } else {
+            retryFetch(null);
+        }
+    }
+
+    private void lookUpOffset(long timestampMs, LongConsumer onResult) {
+        lookup = reader.listOffset(
+                partition,
+                timestampMs,
+                IsolationLevel.READ_UNCOMMITTED,
+                offset -> {
+                    // ListOffsets identifies topics by name, so the result may describe another incarnation.
+                    if (paused || !context.findTopicId(partition.topic()).equals(key.topicId())) {
+                        requestFetch();
+                    } else {
+                        onResult.accept(offset);
+                    }
+                },
+                this::reportError);
+    }
+
+    private void reportError(KafkaException error) {
+        if (!paused && !cancelled) {
+            // The next successful fetch delivers a chunk, which tells the listener that the error has ended.
+            highWatermark = -1;
+            listener.onError(error);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.sitemirror.worker.kafka.fetch;
+
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.runtime.Cancellable;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Reads logs through an event loop's broker connections with indexes 10 to 14. An event loop has at most one reader.
+ *
+ * <p>The reader adds topics to the loop's metadata and never removes them, because the loop's owner may share them.
+ */
+public final class BrokerLogReader implements LogReader {
+    private static final int LOOKUP_CONNECTION_INDEX = 10;
+
+    private final FetchContext context;
+    private final OffsetLookup offsetLookup;
+    private final OffsetLookup committedOffsetLookup;
+    private final EpochLookup epochLookup;
+
+    /**
+     * Creates a reader; any thread may do so.
+     *
+     * @param fetchInterval the minimum time between two fetches for cursors at the end of their logs
+     */
+    public BrokerLogReader(KafkaEventLoop eventLoop, Duration fetchInterval) {
+        context = new FetchContext(eventLoop, fetchInterval, LOOKUP_CONNECTION_INDEX + 1);
+        offsetLookup = new OffsetLookup(context, LOOKUP_CONNECTION_INDEX, IsolationLevel.READ_UNCOMMITTED);
+        committedOffsetLookup = new OffsetLookup(context, LOOKUP_CONNECTION_INDEX, IsolationLevel.READ_COMMITTED);
+        epochLookup = new EpochLookup(context, LOOKUP_CONNECTION_INDEX);
+    }
+
+    @Override
+    public LogCursor openCursor(
+            TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
+        BrokerCursor cursor = new BrokerCursor(context, this, partition, position, isolation, listener);
+        context.getScheduler().execute(cursor::requestFetch);
+        return cursor;
+    }
+
+    @Override
+    public Cancellable listOffset(
+            TopicPartition partition,
+            long timestampMs,
+            IsolationLevel isolation,
+            Consumer<Long> onResult,
+            Consumer<KafkaException> onError) {
+        OffsetLookup lookup = isolation == IsolationLevel.READ_COMMITTED ? committedOffsetLookup : offsetLookup;
+        return lookup.submitQuery(partition, timestampMs, onResult, onError);
+    }
+
+    @Override
+    public Cancellable findEpochEnd(
+            TopicPartition partition,
+            int leaderEpoch,
+            Consumer<LogPosition> onResult,
+            Consumer<KafkaException> onError) {
+        return epochLookup.submitQuery(partition, leaderEpoch, onResult, onError);
+    }
+}

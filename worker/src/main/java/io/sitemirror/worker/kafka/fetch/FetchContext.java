@@ -1,0 +1,142 @@
+package io.sitemirror.worker.kafka.fetch;
+
+import io.sitemirror.worker.kafka.BrokerClient;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.TopicMetadata;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the cursors and lookups of one reader share: leader metadata, fetchers and the retry policy. */
+final class FetchContext {
+    private static final long INITIAL_BACKOFF_MS = 10;
+    private static final long MAX_BACKOFF_MS = 500;
+
+    record Leader(int brokerId, int epoch) {}
+
+    /** The two fetchers of one broker and isolation level. */
+    record Fetchers(CatchUpFetcher catchUp, TailFetcher tail) {}
+
+    private record FetchersKey(int brokerId, IsolationLevel isolation) {}
+
+    private final Map<FetchersKey, Fetchers> fetchers = new HashMap<>();
+    private final BufferSupplier decompressionBuffers = BufferSupplier.create();
+    private final KafkaEventLoop eventLoop;
+    private final TopicMetadata metadata;
+    private final Duration fetchInterval;
+    private final int firstConnectionIndex;
+
+    FetchContext(KafkaEventLoop eventLoop, Duration fetchInterval, int firstConnectionIndex) {
+        this.eventLoop = eventLoop;
+        this.fetchInterval = fetchInterval;
+        this.firstConnectionIndex = firstConnectionIndex;
+        metadata = eventLoop.getBrokerClient().getMetadata();
+    }
+
+    Scheduler getScheduler() {
+        return eventLoop;
+    }
+
+    BrokerClient getClient() {
+        return eventLoop.getBrokerClient();
+    }
+
+    BufferSupplier getDecompressionBuffers() {
+        return decompressionBuffers;
+    }
+
+    Fetchers getFetchers(int brokerId, IsolationLevel isolation) {
+        return fetchers.computeIfAbsent(new FetchersKey(brokerId, isolation), key -> {
+            int connectionIndex = firstConnectionIndex + 2 * isolation.id();
+            return new Fetchers(
+                    new CatchUpFetcher(this, brokerId, connectionIndex, isolation),
+                    new TailFetcher(this, brokerId, connectionIndex + 1, isolation, fetchInterval));
+        });
+    }
+
+    @Nullable
+    Leader findLeader(TopicPartition partition) {
+        metadata.addTopic(partition.topic());
+        Metadata.LeaderAndEpoch current = metadata.currentLeader(partition);
+        return current.leader
+                .map(node -> new Leader(node.id(), current.epoch.orElse(LogReader.UNKNOWN_EPOCH)))
+                .orElse(null);
+    }
+
+    /** Returns the ID of {@code topic} in the cached metadata, or zero. */
+    Uuid findTopicId(String topic) {
+        return metadata.topicIds().getOrDefault(topic, Uuid.ZERO_UUID);
+    }
+
+    /** The consecutive failures of one operation. */
+    final class Retry {
+        private final Runnable operation;
+        private final Consumer<KafkaException> onError;
+        private long backoffMs = INITIAL_BACKOFF_MS;
+        private int firstMetadataVersion;
+
+        Retry(Runnable operation, Consumer<KafkaException> onError) {
+            this.operation = operation;
+            this.onError = onError;
+        }
+
+        void resetBackoff() {
+            backoffMs = INITIAL_BACKOFF_MS;
+        }
+
+        /** Refreshes the metadata, schedules the operation, and reports {@code error} unless it is routine. */
+        void scheduleAfterError(@Nullable KafkaException error) {
+            int metadataVersion = metadata.requestUpdate(false);
+            if (backoffMs == INITIAL_BACKOFF_MS) {
+                firstMetadataVersion = metadataVersion;
+            }
+            eventLoop.schedule(Duration.ofMillis(backoffMs), operation);
+            backoffMs = Math.min(backoffMs * 3 / 2, MAX_BACKOFF_MS);
+            if (error != null && isReportable(error)) {
+                onError.accept(error);
+            }
+        }
+
+        /** Handles metadata that has no leader for the operation. {@code topicId} is zero for any incarnation. */
+        void scheduleWithoutLeader(String topic, Uuid topicId) {
+            // The first response after a failure may answer a request that did not name the topic.
+            boolean metadataCurrent =
+                    backoffMs > INITIAL_BACKOFF_MS && metadata.updateVersion() - firstMetadataVersion >= 2;
+            scheduleAfterError(metadataCurrent ? findTopicError(topic, topicId) : null);
+        }
+    }
+
+    private @Nullable KafkaException findTopicError(String topic, Uuid expectedId) {
+        if (metadata.fetch().unauthorizedTopics().contains(topic)) {
+            return new TopicAuthorizationException(Set.of(topic));
+        }
+        Uuid currentId = findTopicId(topic);
+        if (currentId.equals(Uuid.ZERO_UUID)) {
+            return new UnknownTopicIdException("Topic " + topic + " does not exist");
+        }
+        return expectedId.equals(Uuid.ZERO_UUID) || expectedId.equals(currentId)
+                ? null
+                : new UnknownTopicIdException("Topic " + topic + " has ID " + currentId + ", expected " + expectedId);
+    }
+
+    private static boolean isReportable(KafkaException error) {
+        return !(error instanceof RetriableException)
+                || error instanceof CorruptRecordException
+                || error instanceof KafkaStorageException;
+    }
+}

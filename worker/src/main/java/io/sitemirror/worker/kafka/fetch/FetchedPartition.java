@@ -1,0 +1,173 @@
+package io.sitemirror.worker.kafka.fetch;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.CloseableIterator;
+import org.jspecify.annotations.Nullable;
+
+/** The checksummed batches that one fetch returned for one partition. */
+final class FetchedPartition {
+    private final PartitionData data;
+    private final LogPosition fetchPosition;
+    private final List<LogBatch> batches = new ArrayList<>();
+
+    /** Indexes of aborted batches, and of control batches that are not transaction markers. */
+    private final BitSet omittedBatches = new BitSet(0);
+
+    private @Nullable KafkaException corruption;
+
+    FetchedPartition(PartitionData data, LogPosition fetchPosition, BufferSupplier buffers) {
+        this.data = data;
+        this.fetchPosition = fetchPosition;
+        try {
+            for (RecordBatch batch : copyRecords(data).batches()) {
+                batch.ensureValid();
+                if (batch.lastOffset() >= fetchPosition.offset()) {
+                    addBatch(batch, buffers);
+                }
+            }
+        } catch (KafkaException e) {
+            // The valid prefix is delivered; the next fetch starts at the corrupt batch.
+            corruption = batches.isEmpty() ? e : null;
+        }
+        if (data.abortedTransactions() != null && !data.abortedTransactions().isEmpty()) {
+            omitAbortedBatches();
+        }
+    }
+
+    PartitionData getData() {
+        return data;
+    }
+
+    boolean isEmpty() {
+        return batches.isEmpty();
+    }
+
+    /** Returns the error if the first batch is corrupt. */
+    @Nullable
+    KafkaException getCorruption() {
+        return corruption;
+    }
+
+    /** Returns the batches after {@code position}, or null if no batch boundary has its offset and leader epoch. */
+    @Nullable
+    LogChunk createChunk(LogPosition position) {
+        int firstIndex = 0;
+        LogPosition boundary = fetchPosition;
+        while (boundary.offset() < position.offset() && firstIndex < batches.size()) {
+            boundary = getPositionAfter(firstIndex++);
+        }
+        if (boundary.offset() != position.offset()
+                || (boundary.leaderEpoch() != position.leaderEpoch()
+                        && position.leaderEpoch() != LogReader.UNKNOWN_EPOCH)) {
+            return null;
+        }
+        List<LogBatch> visibleBatches = new ArrayList<>(batches.size() - firstIndex);
+        for (int index = firstIndex; index < batches.size(); index++) {
+            if (!omittedBatches.get(index)) {
+                visibleBatches.add(batches.get(index));
+            }
+        }
+        return new LogChunk(
+                visibleBatches,
+                firstIndex == batches.size() ? position : getPositionAfter(batches.size() - 1),
+                data.logStartOffset(),
+                data.lastStableOffset(),
+                data.highWatermark());
+    }
+
+    /** Copies the partition's bytes, so that a chunk that waits in a queue does not retain the whole response. */
+    @SuppressWarnings("ByteBufferBackingArray") // NetworkClient receives into heap buffers.
+    private static MemoryRecords copyRecords(PartitionData data) {
+        ByteBuffer buffer = ((MemoryRecords) FetchResponse.recordsOrFail(data)).buffer();
+        int start = buffer.arrayOffset() + buffer.position();
+        return MemoryRecords.readableRecords(
+                ByteBuffer.wrap(Arrays.copyOfRange(buffer.array(), start, start + buffer.remaining())));
+    }
+
+    private LogPosition getPositionAfter(int batchIndex) {
+        LogBatch batch = batches.get(batchIndex);
+        return new LogPosition(batch.leaderEpoch(), batch.lastOffset() + 1);
+    }
+
+    private void addBatch(RecordBatch batch, BufferSupplier buffers) {
+        LogBatch.Kind kind = batch.isTransactional() ? LogBatch.Kind.TRANSACTIONAL : LogBatch.Kind.NON_TRANSACTIONAL;
+        long firstOffset = fetchPosition.offset();
+        Supplier<RecordIterator> records = () -> RecordIterator.of(List.of());
+        if (batch.isControlBatch()) {
+            // Compaction can leave a control batch without its record.
+            var iterator = batch.iterator();
+            switch (iterator.hasNext() ? ControlRecordType.parse(iterator.next().key()) : ControlRecordType.UNKNOWN) {
+                case COMMIT -> kind = LogBatch.Kind.COMMIT_MARKER;
+                case ABORT -> kind = LogBatch.Kind.ABORT_MARKER;
+                default -> omittedBatches.set(batches.size());
+            }
+        } else {
+            records = () -> new BatchIterator(batch.streamingIterator(buffers), firstOffset);
+        }
+        batches.add(new LogBatch(
+                batch.baseOffset(),
+                batch.lastOffset(),
+                batch.partitionLeaderEpoch(),
+                batch.producerId(),
+                batch.producerEpoch(),
+                kind,
+                batch.compressionType().name,
+                batch.sizeInBytes(),
+                records));
+    }
+
+    private void omitAbortedBatches() {
+        PriorityQueue<AbortedTransaction> transactions =
+                new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+        transactions.addAll(data.abortedTransactions());
+        Set<Long> abortingProducers = new HashSet<>();
+        for (int index = 0; index < batches.size(); index++) {
+            LogBatch batch = batches.get(index);
+            while (!transactions.isEmpty() && transactions.element().firstOffset() <= batch.lastOffset()) {
+                abortingProducers.add(transactions.remove().producerId());
+            }
+            if (batch.kind() == LogBatch.Kind.ABORT_MARKER) {
+                abortingProducers.remove(batch.producerId());
+            } else if (batch.kind() == LogBatch.Kind.TRANSACTIONAL && abortingProducers.contains(batch.producerId())) {
+                omittedBatches.set(index);
+            }
+        }
+    }
+
+    private record BatchIterator(CloseableIterator<Record> records, long firstOffset) implements RecordIterator {
+        @Override
+        public @Nullable LogRecord readNext() {
+            while (records.hasNext()) {
+                Record record = records.next();
+                if (record.offset() >= firstOffset) {
+                    return new LogRecord(
+                            record.offset(), record.timestamp(), record.key(), record.value(), record.headers());
+                }
+            }
+            return null;
+        }
+
+        @Override
+        public void close() {
+            records.close();
+        }
+    }
+}
