@@ -1,0 +1,112 @@
+package io.sitemirror.worker.verify;
+
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.link.Requests;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.proto.DigestRequest;
+import io.sitemirror.worker.proto.DigestResponse;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Serves {@link Service#DIGESTS}. A command asks a worker of its own site, which forwards the request to the origin, so
+ * that the traffic is inside the link's budget.
+ */
+public final class DigestService implements AutoCloseable {
+    static final int VERSION = 1;
+    static final int MAX_RANGES_PER_REQUEST = 500;
+
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final int MAX_QUEUED_REQUESTS = 16;
+
+    private final ThreadPoolExecutor readerThread = new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
+            task -> new Thread(task, "digests"));
+    private final String site;
+    private final KafkaClients clients;
+    private final Transport transport;
+    private final Membership membership;
+    private final ObservableValue<TopicCatalog> catalog;
+
+    public DigestService(
+            String site,
+            KafkaClients clients,
+            Transport transport,
+            Membership membership,
+            ObservableValue<TopicCatalog> catalog) {
+        this.site = site;
+        this.clients = clients;
+        this.transport = transport;
+        this.membership = membership;
+        this.catalog = catalog;
+    }
+
+    /** Returns the origin as a command reaches it: through the worker of {@code site} at {@code address}. */
+    public static CopyVerifier.Origin connectThrough(Transport transport, String site, HostPort address) {
+        return request -> {
+            try {
+                return DigestResponse.parseFrom(
+                        Requests.send(transport, site, address, Service.DIGESTS, request.toByteArray(), TIMEOUT)
+                                .join());
+            } catch (CompletionException e) {
+                throw new IOException("worker " + address + " failed: " + e.getCause(), e);
+            }
+        };
+    }
+
+    public void serve(Executor executor) {
+        Requests.serve(
+                transport,
+                Service.DIGESTS,
+                executor,
+                (peerSite, bytes) -> CompletableFuture.completedFuture(DigestRequest.parseFrom(bytes))
+                        .thenCompose(request -> handleRequest(peerSite, request))
+                        .exceptionally(failure -> DigestResponse.newBuilder()
+                                .setError(String.valueOf(failure.getCause()))
+                                .build()
+                                .toByteArray()));
+    }
+
+    @Override
+    public void close() {
+        readerThread.shutdownNow();
+    }
+
+    private CompletableFuture<byte[]> handleRequest(String peerSite, DigestRequest request) {
+        if (request.getVersion() != VERSION || request.getRangesCount() > MAX_RANGES_PER_REQUEST) {
+            throw new IllegalArgumentException("Expected version %d with at most %d ranges, found version %d with %d"
+                    .formatted(VERSION, MAX_RANGES_PER_REQUEST, request.getVersion(), request.getRangesCount()));
+        }
+        if (request.getOriginSite().equals(site)) {
+            if (!catalog.get().loaded()) {
+                throw new IllegalStateException("Site " + site + " has not loaded its topics yet");
+            }
+            return CompletableFuture.supplyAsync(
+                    () -> OriginDigests.answerRequest(request, catalog.get().exportedTopics(), clients)
+                            .toByteArray(),
+                    readerThread);
+        }
+        SiteAssignment origin = membership.getAssignments().get().get(request.getOriginSite());
+        if (origin == null || !peerSite.equals(site)) {
+            throw new IllegalStateException("Site " + site + " has no route to site " + request.getOriginSite());
+        }
+        return Requests.send(
+                transport, origin.site(), origin.leader().address(), Service.DIGESTS, request.toByteArray(), TIMEOUT);
+    }
+}

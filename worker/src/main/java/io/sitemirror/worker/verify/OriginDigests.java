@@ -1,0 +1,95 @@
+package io.sitemirror.worker.verify;
+
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.proto.DigestRange;
+import io.sitemirror.worker.proto.DigestRequest;
+import io.sitemirror.worker.proto.DigestResponse;
+import io.sitemirror.worker.proto.DigestResult;
+import io.sitemirror.worker.proto.RecordDigest;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.verify.RangeReader.OffsetRange;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+
+/** The origin's answer to one {@link DigestRequest}. */
+final class OriginDigests {
+    /** Keeps a response, at up to 33 bytes per record, below the link's message limit. */
+    private static final int MAX_LISTED_RECORDS = 120_000;
+
+    private static final class RangeState {
+        private final DigestResult.Builder result = DigestResult.newBuilder();
+        private final DigestRange range;
+        private long digest;
+
+        RangeState(DigestRange range) {
+            this.range = range;
+            result.setListedEndOffset(range.getEndOffset());
+        }
+
+        DigestResult buildResult() {
+            return (digest == range.getDigest() ? result.setMatches(true).clearRecords() : result).build();
+        }
+    }
+
+    private final Map<TopicPartition, RangeState> exportedRanges = new HashMap<>();
+    private final RecordHasher hasher = new RecordHasher();
+    private int listedRecordCount;
+
+    private OriginDigests() {}
+
+    /** Reads the requested ranges, but only those of {@code exportedTopics}. Blocks. */
+    static DigestResponse answerRequest(
+            DigestRequest request, Map<String, OriginTopic> exportedTopics, KafkaClients clients) {
+        OriginDigests digests = new OriginDigests();
+        List<RangeState> states =
+                request.getRangesList().stream().map(RangeState::new).toList();
+        for (RangeState state : states) {
+            OriginTopic topic = exportedTopics.get(state.range.getTopic());
+            int partition = state.range.getPartition();
+            if (topic != null && partition >= 0 && partition < topic.partitionCount()) {
+                state.result
+                        .setTopicId(topic.topicId().toString())
+                        .setCompacted(topic.configs()
+                                .getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "")
+                                .contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+                digests.exportedRanges.put(new TopicPartition(topic.name(), partition), state);
+            }
+        }
+        try (RangeReader reader = new RangeReader(clients)) {
+            Map<TopicPartition, OffsetRange> ranges = reader.getLogRanges(digests.exportedRanges.keySet());
+            ranges.replaceAll(digests::intersectWithRequest);
+            reader.readRanges(ranges, digests::addRecord);
+        }
+        return DigestResponse.newBuilder()
+                .addAllResults(states.stream().map(RangeState::buildResult).toList())
+                .build();
+    }
+
+    private OffsetRange intersectWithRequest(TopicPartition partition, OffsetRange log) {
+        RangeState state = Objects.requireNonNull(exportedRanges.get(partition));
+        state.result.setLogStartOffset(log.firstOffset()).setLastStableOffset(log.endOffset());
+        return new OffsetRange(
+                Math.max(log.firstOffset(), state.range.getFirstOffset()),
+                Math.min(log.endOffset(), state.range.getEndOffset()));
+    }
+
+    private void addRecord(ConsumerRecord<byte[], byte[]> record) {
+        RangeState state =
+                Objects.requireNonNull(exportedRanges.get(new TopicPartition(record.topic(), record.partition())));
+        RecordDigest recordDigest = hasher.hashRecord(
+                record, record.offset(), Arrays.asList(record.headers().toArray()));
+        state.digest += recordDigest.getContentHash();
+        if (listedRecordCount < MAX_LISTED_RECORDS) {
+            listedRecordCount++;
+            state.result.addRecords(recordDigest);
+        } else {
+            state.result.setListedEndOffset(Math.min(state.result.getListedEndOffset(), record.offset()));
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.sitemirror.worker.verify;
+
+import io.sitemirror.worker.kafka.KafkaClients;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** Reads the committed records of offset ranges with a blocking stock consumer. */
+public final class RangeReader implements AutoCloseable {
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+    private static final int FETCH_BYTES_PER_BROKER = 2 << 20;
+
+    /** The offsets from {@code firstOffset} up to, but excluding, {@code endOffset}. */
+    public record OffsetRange(long firstOffset, long endOffset) {}
+
+    private final KafkaConsumer<byte[], byte[]> consumer;
+
+    public RangeReader(KafkaClients clients) {
+        Map<String, Object> properties = clients.createProperties("range-reader");
+        properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
+        properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        properties.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, FETCH_BYTES_PER_BROKER);
+        properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20);
+        consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    /** Returns each partition's range from its log start to its last stable offset. */
+    public Map<TopicPartition, OffsetRange> getLogRanges(Collection<TopicPartition> partitions) {
+        Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(partitions);
+        Map<TopicPartition, OffsetRange> ranges = new HashMap<>();
+        consumer.endOffsets(partitions)
+                .forEach((partition, endOffset) ->
+                        ranges.put(partition, new OffsetRange(startOffsets.getOrDefault(partition, 0L), endOffset)));
+        return ranges;
+    }
+
+    /** Passes the records of {@code ranges} to {@code handler}, in offset order per partition. */
+    public void readRanges(Map<TopicPartition, OffsetRange> ranges, Consumer<ConsumerRecord<byte[], byte[]>> handler) {
+        Map<TopicPartition, OffsetRange> remaining = new HashMap<>(ranges);
+        remaining.values().removeIf(range -> range.firstOffset() >= range.endOffset());
+        consumer.unsubscribe();
+        consumer.assign(remaining.keySet());
+        remaining.forEach((partition, range) -> consumer.seek(partition, range.firstOffset()));
+        long lastProgressNanos = System.nanoTime();
+        while (!remaining.isEmpty()) {
+            ConsumerRecords<byte[], byte[]> records = consumer.poll(Duration.ofMillis(100));
+            if (!records.isEmpty()) {
+                lastProgressNanos = System.nanoTime();
+            } else if (System.nanoTime() - lastProgressNanos > STALL_TIMEOUT.toNanos()) {
+                throw new TimeoutException("No record of "
+                        + remaining.keySet().iterator().next() + " arrived for " + STALL_TIMEOUT.toSeconds() + " s");
+            }
+            // A position also advances without records: over markers, and when retention resets it.
+            for (TopicPartition partition : records.isEmpty() ? Set.copyOf(remaining.keySet()) : records.partitions()) {
+                long endOffset =
+                        remaining.getOrDefault(partition, new OffsetRange(0, 0)).endOffset();
+                records.records(partition).stream()
+                        .filter(record -> record.offset() < endOffset)
+                        .forEach(handler);
+                if (consumer.position(partition) >= endOffset) {
+                    consumer.pause(Set.of(partition));
+                    remaining.remove(partition);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        consumer.close();
+    }
+}

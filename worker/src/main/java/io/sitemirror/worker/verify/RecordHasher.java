@@ -1,0 +1,61 @@
+package io.sitemirror.worker.verify;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sitemirror.worker.proto.RecordDigest;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes records with SHA-256 truncated to 64 bits. A range's digest is the sum of its content hashes. */
+final class RecordHasher {
+    private final ByteBuffer numberBuffer = ByteBuffer.allocate(Long.BYTES);
+    private final MessageDigest digest;
+
+    RecordHasher() {
+        try {
+            digest = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Hashes {@code record} with the offset and the headers that it has at its origin. */
+    RecordDigest hashRecord(ConsumerRecord<byte[], byte[]> record, long originOffset, List<Header> originHeaders) {
+        addBytes(record.key());
+        long keyHash = finishHash();
+        addNumber(keyHash);
+        addNumber(originOffset);
+        addNumber(record.timestamp());
+        addBytes(record.value());
+        for (Header header : originHeaders) {
+            addBytes(header.key().getBytes(UTF_8));
+            addBytes(header.value());
+        }
+        return RecordDigest.newBuilder()
+                .setOffset(originOffset)
+                .setContentHash(finishHash())
+                .setKeyHash(keyHash)
+                .setTombstone(record.value() == null)
+                .build();
+    }
+
+    private void addBytes(byte @Nullable [] bytes) {
+        addNumber(bytes == null ? -1 : bytes.length);
+        if (bytes != null) {
+            digest.update(bytes);
+        }
+    }
+
+    private void addNumber(long number) {
+        digest.update(numberBuffer.clear().putLong(0, number));
+    }
+
+    private long finishHash() {
+        return ByteBuffer.wrap(digest.digest()).getLong();
+    }
+}

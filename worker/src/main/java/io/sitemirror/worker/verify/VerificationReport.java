@@ -1,0 +1,74 @@
+package io.sitemirror.worker.verify;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The result of comparing one origin's topics with their copies. Its getters are the fields of the JSON output. */
+public final class VerificationReport {
+    private static final int MAX_LISTED_DIFFERENCES = 100;
+
+    /** One record in which a copy differs from its origin. */
+    public record Difference(String topic, int partition, String cause) {}
+
+    private final List<Difference> differences = new ArrayList<>();
+    private final String origin;
+    private long differenceCount;
+    int partitionCount;
+    long identicalRecords;
+    long uncomparableRecords;
+    long trailingOffsets;
+
+    @Nullable
+    String error;
+
+    VerificationReport(String origin) {
+        this.origin = origin;
+    }
+
+    void addDifference(TopicPartition partition, String cause) {
+        if (differenceCount++ < MAX_LISTED_DIFFERENCES) {
+            differences.add(new Difference(partition.topic(), partition.partition(), cause));
+        }
+    }
+
+    public String getOrigin() {
+        return origin;
+    }
+
+    public boolean isVerified() {
+        return error == null && differenceCount == 0;
+    }
+
+    /** Returns why the comparison is incomplete, or null. */
+    public @Nullable String getError() {
+        return error;
+    }
+
+    public int getPartitionCount() {
+        return partitionCount;
+    }
+
+    public long getIdenticalRecords() {
+        return identicalRecords;
+    }
+
+    /** Counts copied records that the origin has deleted or compacted, or that another replicator wrote. */
+    public long getUncomparableRecords() {
+        return uncomparableRecords;
+    }
+
+    /** Counts origin offsets after the last compared record: markers, the backlog, and writes during the comparison. */
+    public long getTrailingOffsets() {
+        return trailingOffsets;
+    }
+
+    public long getDifferenceCount() {
+        return differenceCount;
+    }
+
+    public List<Difference> getDifferences() {
+        return List.copyOf(differences);
+    }
+}
