@@ -1,0 +1,63 @@
+# promtool test rules monitoring/alerts-test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy site raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_worker_uptime_seconds{site="harbor"}', values: 0+60x60}
+      - {series: 'sitemirror_worker_member{site="harbor"}', values: 1+0x60}
+      - {series: 'sitemirror_lag_seconds{site="harbor",origin="north"}', values: 0.2+0x60}
+      - {series: 'sitemirror_retention_margin_seconds{site="harbor",origin="north"}', values: 3600+0x60}
+      - {series: 'sitemirror_partitions_blocked{site="harbor",origin="north"}', values: 0+0x60}
+      - {series: 'sitemirror_checkpoint_age_seconds{site="harbor",source="north"}', values: 1+0x60}
+      - {series: 'sitemirror_link_budget_bytes_per_second{site="harbor",link="uplink"}', values: 1000+0x60}
+      - {series: 'sitemirror_link_received_bytes_total{site="harbor",link="uplink"}', values: 0+12000x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 50m, exp_samples: []}
+
+  - name: an outage raises lag and age, and retention only where it is short
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_lag_seconds{site="harbor",origin="north"}', values: 0+60x30}
+      - {series: 'sitemirror_lag_seconds{site="harbor",origin="east"}', values: 0+60x30}
+      - {series: 'sitemirror_retention_margin_seconds{site="harbor",origin="north"}', values: 21600-60x30}
+      - {series: 'sitemirror_retention_margin_seconds{site="harbor",origin="east"}', values: 604800-60x30}
+      - {series: 'sitemirror_checkpoint_age_seconds{site="harbor",source="north"}', values: 0+60x30}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SiteMirrorCopyLagHigh"}', value: 2}
+          - {labels: '{alertname="SiteMirrorCheckpointsStale"}', value: 1}
+          - {labels: '{alertname="SiteMirrorRetentionWillOvertakeBacklog"}', value: 1}
+
+  - name: a shrinking backlog saturates the link without a retention alert
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_lag_seconds{site="harbor",origin="north"}', values: 9000-120x60}
+      - {series: 'sitemirror_retention_margin_seconds{site="harbor",origin="north"}', values: 600+120x60}
+      - {series: 'sitemirror_link_budget_bytes_per_second{site="harbor",link="uplink"}', values: 1000+0x60}
+      - {series: 'sitemirror_link_received_bytes_total{site="harbor",link="uplink",peer="north"}', values: 0+29000x60}
+      - {series: 'sitemirror_link_received_bytes_total{site="harbor",link="uplink",peer="east"}', values: 0+29000x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="SiteMirrorCopyLagHigh"}', value: 1}
+          - {labels: '{alertname="SiteMirrorLinkSaturated"}', value: 1}
+
+  - name: vanished workers, blocked partitions and problems
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_worker_uptime_seconds{site="east"}', values: 0+60x3}
+      - {series: 'sitemirror_worker_member{site="east"}', values: 1+0x3}
+      - {series: 'sitemirror_partitions_blocked{site="harbor",origin="north"}', values: 1+0x30}
+      - {series: 'sitemirror_problems{site="harbor",kind="config_invalid"}', values: 1+0x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SiteMirrorSiteHasNoWorker"}', value: 1}
+          - {labels: '{alertname="SiteMirrorPartitionsBlocked"}', value: 1}
+          - {labels: '{alertname="SiteMirrorProblem"}', value: 1}

@@ -1,0 +1,59 @@
+groups:
+  - name: sitemirror
+    rules:
+      - alert: SiteMirrorSiteHasNoWorker
+        expr: |
+          max by (site) (max_over_time(sitemirror_worker_uptime_seconds[1d]))
+            unless max by (site) (sitemirror_worker_member) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No worker of {{ $labels.site }} is running and connected to its brokers."
+
+      - alert: SiteMirrorCopyLagHigh
+        expr: max by (site, origin) (sitemirror_lag_seconds) > 30
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The copy of {{ $labels.origin }} at {{ $labels.site }} is over 30 s behind. Run sitemirror status."
+
+      - alert: SiteMirrorCheckpointsStale
+        expr: max by (site, source) (sitemirror_checkpoint_age_seconds) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Groups that move from {{ $labels.source }} to {{ $labels.site }} would repeat over 10 s of records."
+
+      - alert: SiteMirrorRetentionWillOvertakeBacklog
+        expr: |
+          min by (site, origin) (predict_linear(sitemirror_retention_margin_seconds[10m], 12 * 3600)) < 0
+            and max by (site, origin) (sitemirror_lag_seconds) > 60
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Within 12 hours {{ $labels.origin }} will delete records that {{ $labels.site }} lacks. Raise retention.ms or restore the flow."
+
+      - alert: SiteMirrorPartitionsBlocked
+        expr: sum by (site, origin) (sitemirror_partitions_blocked) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Partitions from {{ $labels.origin }} are blocked at {{ $labels.site }}. sitemirror status names the fix."
+
+      - alert: SiteMirrorLinkSaturated
+        expr: |
+          sum by (site, link) (rate(sitemirror_link_received_bytes_total[5m]))
+              / max by (site, link) (sitemirror_link_budget_bytes_per_second) > 0.9
+            or sum by (site, link) (rate(sitemirror_link_sent_bytes_total[5m]))
+              / max by (site, link) (sitemirror_link_budget_bytes_per_second) > 0.9
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Link {{ $labels.link }} has used over 90% of its budget for 30 minutes. Raise the budget or exclude topics."
+
+      - alert: SiteMirrorProblem
+        expr: sum by (site, kind) (sitemirror_problems) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} reports {{ $labels.kind }}. sitemirror status names the cause and the fix."
