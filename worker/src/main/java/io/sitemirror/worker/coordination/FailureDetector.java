@@ -1,0 +1,168 @@
+package io.sitemirror.worker.coordination;
+
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.kafka.membership.GroupProtocol;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.proto.Announcement;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+/**
+ * Evicts failed workers of the local site before their group session expires.
+ *
+ * <p>Workers form a ring ordered by their random incarnations, so neighbors rarely share a rack. Each observes its
+ * successors up to the third one that it does not suspect. Time is counted in the observer's ticks, so its own pause
+ * or overload does not count against a peer.
+ *
+ * <p>An observer evicts an incarnation again only after it was healthy for {@link #RECOVERY_TICKS}. A worker that
+ * reaches the brokers but not its peers thus costs a bounded number of rebalances.
+ */
+final class FailureDetector {
+    static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+    private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+    private static final String PROBLEM_KIND = "worker_unreachable";
+    private static final int OBSERVED_SUCCESSOR_COUNT = 3;
+    private static final int SILENCE_TIMEOUT_TICKS = 10;
+    private static final int ISOLATION_TIMEOUT_TICKS = 8;
+    private static final int RECOVERY_TICKS = 12;
+    private static final int REPORT_DELAY_TICKS = 60;
+
+    private final Map<WorkerInfo, Peer> peers = new LinkedHashMap<>();
+
+    /** Outlives a worker's absence from the assignment, which its eviction causes. */
+    private final Map<HostPort, WorkerInfo> evictedWorkers = new LinkedHashMap<>() {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<HostPort, WorkerInfo> eldest) {
+            return size() > 1_000;
+        }
+    };
+
+    private final WorkerContext context;
+    private final GroupMember member;
+    private final GroupProtocol protocol;
+    private List<WorkerInfo> successors = List.of();
+
+    FailureDetector(WorkerContext context, GroupMember member, GroupProtocol protocol) {
+        this.context = context;
+        this.member = member;
+        this.protocol = protocol;
+    }
+
+    void setWorkers(List<WorkerInfo> workers) {
+        WorkerInfo self = context.self();
+        successors = workers.stream()
+                .filter(worker -> !worker.address().equals(self.address()))
+                .sorted(Comparator.comparing(worker -> worker.incarnation() - self.incarnation(), Long::compareUnsigned))
+                .toList();
+        updatePeers();
+    }
+
+    void onTick() {
+        peers.values().forEach(Peer::onTick);
+        updatePeers();
+    }
+
+    private void updatePeers() {
+        Set<WorkerInfo> obsoleteWorkers = new LinkedHashSet<>(peers.keySet());
+        int healthyCount = 0;
+        for (int index = 0; index < successors.size() && healthyCount < OBSERVED_SUCCESSOR_COUNT; index++) {
+            obsoleteWorkers.remove(successors.get(index));
+            if (peers.computeIfAbsent(successors.get(index), Peer::new).getEvictionReason() == null) {
+                healthyCount++;
+            }
+        }
+        obsoleteWorkers.forEach(worker -> Objects.requireNonNull(peers.remove(worker)).close());
+    }
+
+    private final class Peer {
+        private final WorkerInfo worker;
+        private final AnnouncementReceiver receiver;
+        private int silentTicks;
+        private int isolatedTicks;
+        private int healthyTicks;
+        private boolean rebalancing;
+        private boolean evictionInFlight;
+
+        Peer(WorkerInfo worker) {
+            this.worker = worker;
+            receiver = new AnnouncementReceiver(context, context.site(), worker::address, Service.HEARTBEAT, this::onHeartbeat);
+        }
+
+        void onTick() {
+            silentTicks++;
+            // During a coordinator failover no worker reaches the coordinator, and none is isolated.
+            boolean isolated = member.isCoordinatorReachable() && !receiver.getAnnouncement().getCoordinatorReachable();
+            isolatedTicks = isolated ? isolatedTicks + 1 : 0;
+            String reason = getEvictionReason();
+            healthyTicks = reason == null ? healthyTicks + 1 : 0;
+            if (healthyTicks == RECOVERY_TICKS) {
+                evictedWorkers.remove(worker.address());
+            }
+            if (reason != null && !evictionInFlight && member.isCoordinatorReachable() && !worker.equals(evictedWorkers.get(worker.address()))) {
+                evictWorker(reason);
+            }
+            if (silentTicks >= REPORT_DELAY_TICKS && member.isStable() && member.isCoordinatorReachable()) {
+                context.problems().report(PROBLEM_KIND, worker.address().toString(),
+                        "The worker is in the group, but worker " + context.self().address() + " receives no heartbeat from it.",
+                        "Check its --advertise address, its certificate and the firewall between the workers.");
+            }
+        }
+
+        @Nullable String getEvictionReason() {
+            if (receiver.getLastFailure() instanceof ConnectException) {
+                return "it refuses connections";
+            }
+            if (silentTicks >= SILENCE_TIMEOUT_TICKS) {
+                return "it sends no heartbeats";
+            }
+            return isolatedTicks >= ISOLATION_TIMEOUT_TICKS ? "it cannot reach the group coordinator" : null;
+        }
+
+        void close() {
+            receiver.close();
+            clearProblem();
+        }
+
+        private void onHeartbeat() {
+            clearProblem();
+            silentTicks = 0;
+            Announcement announcement = receiver.getAnnouncement();
+            if (announcement.getRebalancing() && !rebalancing) {
+                // Passes a rebalance around the ring, which is faster than waiting for each worker's next tick.
+                member.sendHeartbeat();
+            }
+            rebalancing = announcement.getRebalancing();
+            if (announcement.getConfirmed()) {
+                receiver.getSiteState().ifPresent(site -> member.onPeerAssignment(site.assignment()));
+            }
+        }
+
+        private void clearProblem() {
+            if (silentTicks >= REPORT_DELAY_TICKS) {
+                context.problems().clear(PROBLEM_KIND, worker.address().toString());
+            }
+        }
+
+        private void evictWorker(String reason) {
+            LOG.info("Evicting worker {} because {}", worker.address(), reason);
+            evictionInFlight = true;
+            protocol.removeMember(worker.address().toString(), reason,
+                    () -> {
+                        evictionInFlight = false;
+                        evictedWorkers.put(worker.address(), worker);
+                        member.sendHeartbeat();
+                    },
+                    failure -> evictionInFlight = false);
+        }
+    }
+}

@@ -1,0 +1,275 @@
+package io.sitemirror.worker.coordination;
+
+import io.sitemirror.worker.kafka.membership.GroupProtocol;
+import io.sitemirror.worker.proto.ShardAssignment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.FencedInstanceIdException;
+import org.apache.kafka.common.errors.IllegalGenerationException;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.sitemirror.worker.coordination.ShardAssignor.Member;
+import io.sitemirror.worker.kafka.membership.GroupProtocol.JoinResult;
+
+/**
+ * This worker's membership in its site's group.
+ *
+ * <pre>
+ * JOINING -> SYNCING  the coordinator ended the join phase
+ * SYNCING -> STABLE   the assignment names this incarnation and matches its configuration
+ * SYNCING -> JOINING  it does not, or the request failed
+ * STABLE  -> JOINING  the coordinator reports a rebalance or an eviction, or the configured sites changed
+ * any     -> LEFT     the worker shuts down
+ * </pre>
+ *
+ * <p>The last assignment stays in force in every state, so that tasks keep running. Each transition invalidates the
+ * responses to earlier requests. Heartbeats continue during a rebalance, because they also measure reachability.
+ */
+final class GroupMember {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupMember.class);
+    private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);
+    private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration DUPLICATE_ADDRESS_BACKOFF = Duration.ofSeconds(5);
+    private static final int NO_GENERATION = -1;
+
+    private enum State { JOINING, SYNCING, STABLE, LEFT }
+
+    private final List<Consumer<SiteAssignment>> pendingConfirmations = new ArrayList<>();
+    private final WorkerContext context;
+    private final SiteIdentity identity;
+    private final GroupProtocol protocol;
+    private final GroupProblems problems;
+    private final Runnable onChange;
+    private State state = State.JOINING;
+    private long transitionCount;
+    private String memberId = GroupProtocol.NO_MEMBER_ID;
+    private int generation = NO_GENERATION;
+    private @Nullable SiteAssignment assignment;
+    private Set<String> joinedOrigins = Set.of();
+    private long reachableUntilNanos;
+    private boolean heartbeatInFlight;
+    private boolean syncInFlight;
+    private boolean coordinatorLost;
+
+    /** {@code onChange} runs after each change of state or assignment. */
+    GroupMember(WorkerContext context, SiteIdentity identity, GroupProtocol protocol, Runnable onChange) {
+        this.context = context;
+        this.identity = identity;
+        this.protocol = protocol;
+        this.onChange = onChange;
+        problems = new GroupProblems(context);
+        reachableUntilNanos = context.scheduler().getNanoTime();
+    }
+
+    @Nullable SiteAssignment getAssignment() {
+        return assignment;
+    }
+
+    boolean isCoordinatorReachable() {
+        return context.scheduler().getNanoTime() - reachableUntilNanos < 0;
+    }
+
+    boolean isStable() {
+        return state == State.STABLE;
+    }
+
+    void joinGroup() {
+        enterState(State.JOINING);
+        joinedOrigins = context.getOtherSites();
+        byte[] metadata = AssignmentCodec.encodeMember(Member.of(context.self(), joinedOrigins, assignment), generation);
+        protocol.joinGroup(memberId, metadata, ignoreIfStale(this::onJoined), ignoreIfStale(this::onFailure));
+    }
+
+    /** Leaves the group, and runs {@code onDone} whether or not the coordinator answered. */
+    void leaveGroup(Runnable onDone) {
+        state = State.LEFT;
+        transitionCount++;
+        Runnable onResult = () -> {
+            onChange.run();
+            onDone.run();
+        };
+        protocol.removeMember(context.self().address().toString(), "the worker is shutting down", onResult, failure -> onResult.run());
+    }
+
+    void sendHeartbeat() {
+        if (heartbeatInFlight || state == State.LEFT) {
+            return;
+        }
+        heartbeatInFlight = true;
+        Consumer<Optional<KafkaException>> onResult = ignoreIfStale(this::onHeartbeatResult);
+        Consumer<Optional<KafkaException>> onCompletion = failure -> {
+            heartbeatInFlight = false;
+            if (failure.isEmpty() || requiresJoin(failure.get())) {
+                recordResponse();
+            }
+            onResult.accept(failure);
+        };
+        protocol.sendHeartbeat(memberId, generation, () -> onCompletion.accept(Optional.empty()), failure -> onCompletion.accept(Optional.of(failure)));
+    }
+
+    /** Confirms with SyncGroup, because a coordinator that is still loading accepts every heartbeat. */
+    void confirmAssignment(Consumer<SiteAssignment> callback) {
+        pendingConfirmations.add(callback);
+        sendConfirmationRequest();
+    }
+
+    void onConfigChange() {
+        if (state == State.STABLE && assignment != null && !isAcceptable(assignment)) {
+            joinGroup();
+        }
+    }
+
+    /** Adopts a peer's newer assignment that excludes this worker, which may be unable to reach the coordinator. */
+    void onPeerAssignment(SiteAssignment peerAssignment) {
+        if (state == State.LEFT || assignment == null
+                || peerAssignment.generation() <= Math.max(generation, assignment.generation())
+                || peerAssignment.workers().contains(context.self())) {
+            return;
+        }
+        assignment = peerAssignment;
+        if (state == State.JOINING) {
+            onChange.run();
+        } else {
+            joinGroup();
+        }
+    }
+
+    private void onHeartbeatResult(Optional<KafkaException> failure) {
+        if (failure.isPresent() && !requiresJoin(failure.get())) {
+            coordinatorLost = true;
+            problems.onFailure(failure.get());
+        } else if (state == State.STABLE) {
+            failure.ifPresentOrElse(this::onFailure, problems::onStable);
+        } else if (coordinatorLost) {
+            // The pending request may be waiting at a broker that is no longer the coordinator.
+            joinGroup();
+        }
+    }
+
+    private void onJoined(JoinResult result) {
+        memberId = result.memberId();
+        generation = result.generation();
+        enterState(State.SYNCING);
+        sendSyncRequest(computeAssignments(result.memberMetadata()));
+    }
+
+    private Map<String, byte[]> computeAssignments(Map<String, ByteBuffer> memberMetadata) {
+        Map<String, Member> members = new HashMap<>();
+        memberMetadata.forEach((id, metadata) -> {
+            try {
+                members.put(id, AssignmentCodec.decodeMember(metadata));
+            } catch (IOException e) {
+                LOG.warn("Member {} gets no shards: {}", id, e.getMessage());
+            }
+        });
+        if (members.isEmpty()) {
+            return Map.of();
+        }
+        byte[] encoded = AssignmentCodec.encodeAssignment(ShardAssignor.assignShards(context.site(), generation, identity, members.values())).toByteArray();
+        return members.keySet().stream().collect(Collectors.toMap(id -> id, id -> encoded));
+    }
+
+    private void sendConfirmationRequest() {
+        if (state == State.STABLE && !syncInFlight && !pendingConfirmations.isEmpty()) {
+            sendSyncRequest(Map.of());
+        }
+    }
+
+    private void sendSyncRequest(Map<String, byte[]> assignments) {
+        syncInFlight = true;
+        int confirmationCount = pendingConfirmations.size();
+        protocol.syncGroup(memberId, generation, assignments, ignoreIfStale(bytes -> onSynced(bytes, confirmationCount)), ignoreIfStale(this::onFailure));
+    }
+
+    private void onSynced(byte[] bytes, int confirmationCount) {
+        syncInFlight = false;
+        recordResponse();
+        SiteAssignment received;
+        try {
+            received = AssignmentCodec.decodeAssignment(context.site(), ShardAssignment.parseFrom(bytes));
+        } catch (IOException e) {
+            onFailure(new KafkaException(e));
+            return;
+        }
+        if (!isAcceptable(received)) {
+            // The coordinator replaces a static member without a rebalance, and returns its predecessor's assignment.
+            joinGroup();
+            return;
+        }
+        if (state != State.STABLE) {
+            LOG.info("Generation {} has {} workers; the leader is {}", generation, received.workers().size(), received.leader().address());
+            assignment = received;
+            enterState(State.STABLE);
+        }
+        List<Consumer<SiteAssignment>> callbacks = List.copyOf(pendingConfirmations.subList(0, confirmationCount));
+        pendingConfirmations.subList(0, confirmationCount).clear();
+        callbacks.forEach(callback -> callback.accept(received));
+        sendConfirmationRequest();
+    }
+
+    private boolean isAcceptable(SiteAssignment candidate) {
+        Set<String> origins = context.getOtherSites();
+        return origins.equals(joinedOrigins) && candidate.workers().contains(context.self())
+                && candidate.sinkOwners().keySet().containsAll(origins)
+                && candidate.sinkOwners().entrySet().stream()
+                        .allMatch(pool -> origins.contains(pool.getKey()) || !pool.getValue().contains(context.self()));
+    }
+
+    private void onFailure(KafkaException failure) {
+        problems.onFailure(failure);
+        boolean replaced = failure instanceof FencedInstanceIdException;
+        if (replaced || failure instanceof UnknownMemberIdException) {
+            memberId = GroupProtocol.NO_MEMBER_ID;
+            generation = NO_GENERATION;
+        }
+        if (requiresJoin(failure) && !replaced && state == State.STABLE) {
+            joinGroup();
+            return;
+        }
+        enterState(State.JOINING);
+        Consumer<Runnable> runUnlessStale = ignoreIfStale(Runnable::run);
+        context.scheduler().schedule(replaced ? DUPLICATE_ADDRESS_BACKOFF : RETRY_BACKOFF, () -> runUnlessStale.accept(this::joinGroup));
+    }
+
+    private static boolean requiresJoin(KafkaException failure) {
+        return failure instanceof RebalanceInProgressException
+                || failure instanceof IllegalGenerationException
+                || failure instanceof UnknownMemberIdException
+                || failure instanceof FencedInstanceIdException;
+    }
+
+    private void recordResponse() {
+        reachableUntilNanos = context.scheduler().getNanoTime() + REACHABILITY_TIMEOUT.toNanos();
+    }
+
+    private void enterState(State nextState) {
+        state = nextState;
+        transitionCount++;
+        syncInFlight = false;
+        coordinatorLost = false;
+        onChange.run();
+    }
+
+    /** Returns a callback that does nothing after the next transition. */
+    private <T> Consumer<T> ignoreIfStale(Consumer<T> callback) {
+        long expectedTransitionCount = transitionCount;
+        return value -> {
+            if (transitionCount == expectedTransitionCount) {
+                callback.accept(value);
+            }
+        };
+    }
+}

@@ -1,0 +1,124 @@
+package io.sitemirror.worker.coordination;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.kafka.membership.GroupProtocol;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.proto.Announcement;
+import io.sitemirror.worker.proto.SiteDescription;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.ObservableValue;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+/** Connects one worker's group member, failure detector and directory, and publishes the assignments they know. */
+final class SiteCoordinator {
+    private final Map<String, RemoteSiteTracker> remoteSites = new TreeMap<>();
+    private final WorkerContext context;
+    private final SiteIdentity identity;
+    private final ObservableValue<Map<String, SiteAssignment>> assignments;
+    private final GroupMember member;
+    private final FailureDetector failureDetector;
+    private final ClusterIdVerifier verifier;
+    private final Announcer heartbeatAnnouncer;
+    private final Announcer directoryAnnouncer;
+    private final Cancellable tickTimer;
+    private final Cancellable configSubscription;
+    private Map<String, Long> configDigests = Map.of();
+    private @Nullable SiteDescription description;
+
+    SiteCoordinator(WorkerContext context, SiteIdentity identity, SiteRegistry registry, GroupProtocol protocol, ObservableValue<Map<String, SiteAssignment>> assignments) {
+        this.context = context;
+        this.identity = identity;
+        this.assignments = assignments;
+        member = new GroupMember(context, identity, protocol, this::onMemberChange);
+        failureDetector = new FailureDetector(context, member, protocol);
+        verifier = new ClusterIdVerifier(context, registry, identity.clusterId());
+        heartbeatAnnouncer = new Announcer(context, Service.HEARTBEAT);
+        directoryAnnouncer = new Announcer(context, Service.DIRECTORY);
+        tickTimer = context.scheduler().scheduleRepeatedly(FailureDetector.TICK_INTERVAL, this::onTick);
+        configSubscription = context.config().subscribe(context.scheduler(), this::onConfigChange);
+    }
+
+    GroupMember getMember() {
+        return member;
+    }
+
+    void stop(Runnable onDone) {
+        tickTimer.cancel();
+        configSubscription.cancel();
+        failureDetector.setWorkers(List.of());
+        remoteSites.values().forEach(RemoteSiteTracker::close);
+        member.leaveGroup(onDone);
+    }
+
+    private void onTick() {
+        member.sendHeartbeat();
+        failureDetector.onTick();
+        remoteSites.values().forEach(tracker -> tracker.onTick(configDigests));
+        announceState();
+        heartbeatAnnouncer.sendToAll();
+    }
+
+    private void onConfigChange(MirrorConfig config) {
+        for (String site : List.copyOf(remoteSites.keySet())) {
+            if (!config.sites().containsKey(site)) {
+                Objects.requireNonNull(remoteSites.remove(site)).close();
+            }
+        }
+        config.sites().forEach((site, siteConfig) -> {
+            if (!site.equals(context.site())) {
+                remoteSites.computeIfAbsent(site, unused -> new RemoteSiteTracker(context, site, verifier, this::publishAssignments))
+                        .setSeeds(siteConfig.workers());
+            }
+        });
+        configDigests = ConfigDigests.computeDigests(config);
+        publishAssignments();
+        updateDescription();
+        member.onConfigChange();
+    }
+
+    private void onMemberChange() {
+        SiteAssignment assignment = member.getAssignment();
+        if (assignment != null && !assignment.equals(assignments.get().get(context.site()))) {
+            failureDetector.setWorkers(assignment.workers());
+            publishAssignments();
+            updateDescription();
+        }
+        announceState();
+    }
+
+    private void publishAssignments() {
+        Map<String, SiteAssignment> knownAssignments = new TreeMap<>();
+        remoteSites.forEach((site, tracker) -> tracker.getAssignment().ifPresent(known -> knownAssignments.put(site, known)));
+        if (member.getAssignment() != null) {
+            knownAssignments.put(context.site(), member.getAssignment());
+        }
+        if (!knownAssignments.equals(assignments.get())) {
+            assignments.set(Collections.unmodifiableMap(knownAssignments));
+        }
+    }
+
+    private void updateDescription() {
+        SiteAssignment assignment = member.getAssignment();
+        if (assignment != null) {
+            description = SiteDescription.newBuilder()
+                    .setSenderAddress(context.self().address().toString())
+                    .setClusterId(identity.clusterId())
+                    .setAssignment(AssignmentCodec.encodeAssignment(assignment))
+                    .putAllConfigDigests(configDigests)
+                    .build();
+        }
+    }
+
+    private void announceState() {
+        Announcement.Builder announcement = Announcement.newBuilder().setConfirmed(member.isStable() && member.isCoordinatorReachable());
+        if (description != null) {
+            announcement.setSite(description);
+        }
+        directoryAnnouncer.publish(announcement.build());
+        heartbeatAnnouncer.publish(announcement.setCoordinatorReachable(member.isCoordinatorReachable()).setRebalancing(!member.isStable()).build());
+    }
+}
