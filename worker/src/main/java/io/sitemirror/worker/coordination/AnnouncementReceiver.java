@@ -13,19 +13,27 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+
 /** The connecting end of the HEARTBEAT or DIRECTORY service, which holds what the current session announced. */
 final class AnnouncementReceiver implements ConnectionHandler {
     /** A validated {@link SiteDescription}. */
-    record SiteState(String senderAddress, String clusterId, SiteAssignment assignment, Map<String, Long> configDigests) {}
+    record SiteState(
+            String senderAddress, String clusterId, SiteAssignment assignment, Map<String, Long> configDigests) {}
 
     private final ReconnectingConnection connection;
     private final Runnable onAnnouncement;
     private Announcement announcement = Announcement.getDefaultInstance();
     private @Nullable SiteState siteState;
 
-    AnnouncementReceiver(WorkerContext context, String site, Supplier<HostPort> addresses, Service service, Runnable onAnnouncement) {
+    AnnouncementReceiver(
+            WorkerContext context,
+            String site,
+            Supplier<HostPort> addresses,
+            Service service,
+            Runnable onAnnouncement) {
         this.onAnnouncement = onAnnouncement;
-        connection = new ReconnectingConnection(context.transport(), context.scheduler(), site, addresses, service, this);
+        connection =
+                new ReconnectingConnection(context.transport(), context.scheduler(), site, addresses, service, this);
     }
 
     /** Returns the session's last announcement, or the default instance. */
@@ -38,7 +46,8 @@ final class AnnouncementReceiver implements ConnectionHandler {
     }
 
     /** Returns why there is no session, or null. */
-    @Nullable Throwable getLastFailure() {
+    @Nullable
+    Throwable getLastFailure() {
         return connection.getLastFailure();
     }
 
@@ -59,8 +68,11 @@ final class AnnouncementReceiver implements ConnectionHandler {
             if (!site.getClusterId().matches("\\p{Print}{1,255}")) {
                 throw new ProtocolException("Site " + connection.getPeerSite() + " announced an invalid cluster ID");
             }
-            siteState = new SiteState(site.getSenderAddress(), site.getClusterId(),
-                    AssignmentCodec.decodeAssignment(connection.getPeerSite(), site.getAssignment()), site.getConfigDigestsMap());
+            siteState = new SiteState(
+                    site.getSenderAddress(),
+                    site.getClusterId(),
+                    AssignmentCodec.decodeAssignment(connection.getPeerSite(), site.getAssignment()),
+                    site.getConfigDigestsMap());
         }
         onAnnouncement.run();
     }

@@ -11,6 +11,7 @@ import java.net.ProtocolException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+
 /** The accepting end of the HEARTBEAT or DIRECTORY service, which sends this worker's state to whoever connects. */
 final class Announcer {
     /** The site description that each connection received last. */

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.coordination;
 
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.coordination.ShardAssignor.Member;
 import io.sitemirror.worker.proto.IndexList;
 import io.sitemirror.worker.proto.ShardAssignment;
 import io.sitemirror.worker.proto.WorkerIdentity;
@@ -11,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.sitemirror.worker.coordination.ShardAssignor.Member;
 
 /** Converts assignments and member metadata to and from their Protobuf messages. */
 final class AssignmentCodec {
@@ -20,16 +20,25 @@ final class AssignmentCodec {
     static ShardAssignment encodeAssignment(SiteAssignment assignment) {
         ShardAssignment.Builder message = ShardAssignment.newBuilder().setGeneration(assignment.generation());
         assignment.workers().forEach(worker -> message.addWorkers(encodeWorker(worker)));
-        ShardPools.getOwners(assignment).forEach((pool, owners) ->
-                message.putOwners(pool, encodeIndexes(owners.stream().map(assignment.workers()::indexOf).toList())));
+        ShardPools.getOwners(assignment)
+                .forEach((pool, owners) -> message.putOwners(
+                        pool,
+                        encodeIndexes(owners.stream()
+                                .map(assignment.workers()::indexOf)
+                                .toList())));
         return message.build();
     }
 
     static SiteAssignment decodeAssignment(String site, ShardAssignment message) throws IOException {
         try {
-            List<WorkerInfo> workers = message.getWorkersList().stream().map(AssignmentCodec::decodeWorker).toList();
+            List<WorkerInfo> workers = message.getWorkersList().stream()
+                    .map(AssignmentCodec::decodeWorker)
+                    .toList();
             Map<String, List<WorkerInfo>> owners = new HashMap<>();
-            message.getOwnersMap().forEach((pool, indexes) -> owners.put(pool, indexes.getIndexesList().stream().map(workers::get).toList()));
+            message.getOwnersMap()
+                    .forEach((pool, indexes) -> owners.put(
+                            pool,
+                            indexes.getIndexesList().stream().map(workers::get).toList()));
             return ShardPools.toAssignment(site, message.getGeneration(), workers, owners);
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw new IOException("Invalid assignment of site " + site + ": " + e.getMessage(), e);
@@ -51,7 +60,11 @@ final class AssignmentCodec {
         Map<String, List<Integer>> ownedShards = new HashMap<>();
         message.getOwnedShardsMap().forEach((pool, shards) -> ownedShards.put(pool, shards.getIndexesList()));
         try {
-            return new Member(decodeWorker(message.getWorker()), Set.copyOf(message.getOriginsList()), message.getAssignmentGeneration(), ownedShards);
+            return new Member(
+                    decodeWorker(message.getWorker()),
+                    Set.copyOf(message.getOriginsList()),
+                    message.getAssignmentGeneration(),
+                    ownedShards);
         } catch (IllegalArgumentException e) {
             throw new IOException("Invalid member metadata: " + e.getMessage(), e);
         }
@@ -62,7 +75,10 @@ final class AssignmentCodec {
     }
 
     private static WorkerIdentity encodeWorker(WorkerInfo worker) {
-        return WorkerIdentity.newBuilder().setAddress(worker.address().toString()).setIncarnation(worker.incarnation()).build();
+        return WorkerIdentity.newBuilder()
+                .setAddress(worker.address().toString())
+                .setIncarnation(worker.incarnation())
+                .build();
     }
 
     private static WorkerInfo decodeWorker(WorkerIdentity message) {

@@ -2,6 +2,7 @@ package io.sitemirror.worker.coordination;
 
 import java.util.HashMap;
 import java.util.Map;
+
 /** Binds each alias to the first cluster ID announced for it, or to the configured {@code cluster-id}. */
 final class ClusterIdVerifier {
     private static final String PROBLEM_KIND = "cluster_id_refused";
@@ -29,16 +30,25 @@ final class ClusterIdVerifier {
         String expectedClusterId = bindings.remove(site);
         for (Map.Entry<String, String> binding : bindings.entrySet()) {
             if (binding.getValue().equals(clusterId)) {
-                context.problems().report(PROBLEM_KIND, site,
-                        "Sites " + site + " and " + binding.getKey() + " are the same Kafka cluster, " + clusterId + ". Nothing is mirrored from " + site + ".",
-                        "Correct bootstrap.servers, or format each cluster with its own ID.");
+                context.problems()
+                        .report(
+                                PROBLEM_KIND,
+                                site,
+                                "Sites " + site + " and " + binding.getKey() + " are the same Kafka cluster, "
+                                        + clusterId + ". Nothing is mirrored from " + site + ".",
+                                "Correct bootstrap.servers, or format each cluster with its own ID.");
                 return false;
             }
         }
         if (expectedClusterId != null && !expectedClusterId.equals(clusterId)) {
-            context.problems().report(PROBLEM_KIND, site,
-                    "Site " + site + " is bound to Kafka cluster " + expectedClusterId + ", but its workers use cluster " + clusterId + ". Nothing is mirrored from it.",
-                    "Correct its bootstrap.servers. If the cluster was rebuilt, set sites." + site + ".cluster-id to " + clusterId + ".");
+            context.problems()
+                    .report(
+                            PROBLEM_KIND,
+                            site,
+                            "Site " + site + " is bound to Kafka cluster " + expectedClusterId
+                                    + ", but its workers use cluster " + clusterId + ". Nothing is mirrored from it.",
+                            "Correct its bootstrap.servers. If the cluster was rebuilt, set sites." + site
+                                    + ".cluster-id to " + clusterId + ".");
             return false;
         }
         if (!clusterId.equals(registry.getClusterIds().get(site))) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+
 /**
  * Digests of the configuration sections on which all sites must agree. Addresses, Kafka client properties and TLS
  * settings are left out: they may differ between sites, and they hold the secrets.
@@ -17,7 +18,13 @@ final class ConfigDigests {
     /** Returns a digest by section name. */
     static Map<String, Long> computeDigests(MirrorConfig config) {
         Map<String, List<Object>> links = new TreeMap<>();
-        config.links().forEach((name, link) -> links.put(name, List.of(link.site(), new TreeSet<>(link.peers()), link.budget().bitsPerSecond())));
+        config.links()
+                .forEach((name, link) -> links.put(
+                        name,
+                        List.of(
+                                link.site(),
+                                new TreeSet<>(link.peers()),
+                                link.budget().bitsPerSecond())));
         return Map.of(
                 "sites", computeDigest(new TreeSet<>(config.sites().keySet())),
                 "links", computeDigest(links),
@@ -29,12 +36,14 @@ final class ConfigDigests {
     /** Returns the sorted names of the sections that both sides know and that differ. */
     static List<String> findDifferences(Map<String, Long> local, Map<String, Long> remote) {
         return local.keySet().stream()
-                .filter(section -> remote.containsKey(section) && !remote.get(section).equals(local.get(section)))
+                .filter(section ->
+                        remote.containsKey(section) && !remote.get(section).equals(local.get(section)))
                 .sorted()
                 .toList();
     }
 
     private static long computeDigest(Object section) {
-        return UUID.nameUUIDFromBytes(section.toString().getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+        return UUID.nameUUIDFromBytes(section.toString().getBytes(StandardCharsets.UTF_8))
+                .getLeastSignificantBits();
     }
 }

@@ -16,6 +16,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Evicts failed workers of the local site before their group session expires.
  *
@@ -62,7 +63,8 @@ final class FailureDetector {
         WorkerInfo self = context.self();
         successors = workers.stream()
                 .filter(worker -> !worker.address().equals(self.address()))
-                .sorted(Comparator.comparing(worker -> worker.incarnation() - self.incarnation(), Long::compareUnsigned))
+                .sorted(Comparator.comparing(
+                        worker -> worker.incarnation() - self.incarnation(), Long::compareUnsigned))
                 .toList();
         updatePeers();
     }
@@ -81,7 +83,8 @@ final class FailureDetector {
                 healthyCount++;
             }
         }
-        obsoleteWorkers.forEach(worker -> Objects.requireNonNull(peers.remove(worker)).close());
+        obsoleteWorkers.forEach(
+                worker -> Objects.requireNonNull(peers.remove(worker)).close());
     }
 
     private final class Peer {
@@ -95,30 +98,40 @@ final class FailureDetector {
 
         Peer(WorkerInfo worker) {
             this.worker = worker;
-            receiver = new AnnouncementReceiver(context, context.site(), worker::address, Service.HEARTBEAT, this::onHeartbeat);
+            receiver = new AnnouncementReceiver(
+                    context, context.site(), worker::address, Service.HEARTBEAT, this::onHeartbeat);
         }
 
         void onTick() {
             silentTicks++;
             // During a coordinator failover no worker reaches the coordinator, and none is isolated.
-            boolean isolated = member.isCoordinatorReachable() && !receiver.getAnnouncement().getCoordinatorReachable();
+            boolean isolated = member.isCoordinatorReachable()
+                    && !receiver.getAnnouncement().getCoordinatorReachable();
             isolatedTicks = isolated ? isolatedTicks + 1 : 0;
             String reason = getEvictionReason();
             healthyTicks = reason == null ? healthyTicks + 1 : 0;
             if (healthyTicks == RECOVERY_TICKS) {
                 evictedWorkers.remove(worker.address());
             }
-            if (reason != null && !evictionInFlight && member.isCoordinatorReachable() && !worker.equals(evictedWorkers.get(worker.address()))) {
+            if (reason != null
+                    && !evictionInFlight
+                    && member.isCoordinatorReachable()
+                    && !worker.equals(evictedWorkers.get(worker.address()))) {
                 evictWorker(reason);
             }
             if (silentTicks >= REPORT_DELAY_TICKS && member.isStable() && member.isCoordinatorReachable()) {
-                context.problems().report(PROBLEM_KIND, worker.address().toString(),
-                        "The worker is in the group, but worker " + context.self().address() + " receives no heartbeat from it.",
-                        "Check its --advertise address, its certificate and the firewall between the workers.");
+                context.problems()
+                        .report(
+                                PROBLEM_KIND,
+                                worker.address().toString(),
+                                "The worker is in the group, but worker "
+                                        + context.self().address() + " receives no heartbeat from it.",
+                                "Check its --advertise address, its certificate and the firewall between the workers.");
             }
         }
 
-        @Nullable String getEvictionReason() {
+        @Nullable
+        String getEvictionReason() {
             if (receiver.getLastFailure() instanceof ConnectException) {
                 return "it refuses connections";
             }
@@ -156,7 +169,9 @@ final class FailureDetector {
         private void evictWorker(String reason) {
             LOG.info("Evicting worker {} because {}", worker.address(), reason);
             evictionInFlight = true;
-            protocol.removeMember(worker.address().toString(), reason,
+            protocol.removeMember(
+                    worker.address().toString(),
+                    reason,
                     () -> {
                         evictionInFlight = false;
                         evictedWorkers.put(worker.address(), worker);

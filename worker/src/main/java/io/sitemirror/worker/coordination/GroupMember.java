@@ -1,6 +1,8 @@
 package io.sitemirror.worker.coordination;
 
+import io.sitemirror.worker.coordination.ShardAssignor.Member;
 import io.sitemirror.worker.kafka.membership.GroupProtocol;
+import io.sitemirror.worker.kafka.membership.GroupProtocol.JoinResult;
 import io.sitemirror.worker.proto.ShardAssignment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,8 +23,6 @@ import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.sitemirror.worker.coordination.ShardAssignor.Member;
-import io.sitemirror.worker.kafka.membership.GroupProtocol.JoinResult;
 
 /**
  * This worker's membership in its site's group.
@@ -45,7 +45,12 @@ final class GroupMember {
     private static final Duration DUPLICATE_ADDRESS_BACKOFF = Duration.ofSeconds(5);
     private static final int NO_GENERATION = -1;
 
-    private enum State { JOINING, SYNCING, STABLE, LEFT }
+    private enum State {
+        JOINING,
+        SYNCING,
+        STABLE,
+        LEFT
+    }
 
     private final List<Consumer<SiteAssignment>> pendingConfirmations = new ArrayList<>();
     private final WorkerContext context;
@@ -74,7 +79,8 @@ final class GroupMember {
         reachableUntilNanos = context.scheduler().getNanoTime();
     }
 
-    @Nullable SiteAssignment getAssignment() {
+    @Nullable
+    SiteAssignment getAssignment() {
         return assignment;
     }
 
@@ -89,7 +95,8 @@ final class GroupMember {
     void joinGroup() {
         enterState(State.JOINING);
         joinedOrigins = context.getOtherSites();
-        byte[] metadata = AssignmentCodec.encodeMember(Member.of(context.self(), joinedOrigins, assignment), generation);
+        byte[] metadata =
+                AssignmentCodec.encodeMember(Member.of(context.self(), joinedOrigins, assignment), generation);
         protocol.joinGroup(memberId, metadata, ignoreIfStale(this::onJoined), ignoreIfStale(this::onFailure));
     }
 
@@ -101,7 +108,11 @@ final class GroupMember {
             onChange.run();
             onDone.run();
         };
-        protocol.removeMember(context.self().address().toString(), "the worker is shutting down", onResult, failure -> onResult.run());
+        protocol.removeMember(
+                context.self().address().toString(),
+                "the worker is shutting down",
+                onResult,
+                failure -> onResult.run());
     }
 
     void sendHeartbeat() {
@@ -117,7 +128,11 @@ final class GroupMember {
             }
             onResult.accept(failure);
         };
-        protocol.sendHeartbeat(memberId, generation, () -> onCompletion.accept(Optional.empty()), failure -> onCompletion.accept(Optional.of(failure)));
+        protocol.sendHeartbeat(
+                memberId,
+                generation,
+                () -> onCompletion.accept(Optional.empty()),
+                failure -> onCompletion.accept(Optional.of(failure)));
     }
 
     /** Confirms with SyncGroup, because a coordinator that is still loading accepts every heartbeat. */
@@ -134,7 +149,8 @@ final class GroupMember {
 
     /** Adopts a peer's newer assignment that excludes this worker, which may be unable to reach the coordinator. */
     void onPeerAssignment(SiteAssignment peerAssignment) {
-        if (state == State.LEFT || assignment == null
+        if (state == State.LEFT
+                || assignment == null
                 || peerAssignment.generation() <= Math.max(generation, assignment.generation())
                 || peerAssignment.workers().contains(context.self())) {
             return;
@@ -178,7 +194,9 @@ final class GroupMember {
         if (members.isEmpty()) {
             return Map.of();
         }
-        byte[] encoded = AssignmentCodec.encodeAssignment(ShardAssignor.assignShards(context.site(), generation, identity, members.values())).toByteArray();
+        byte[] encoded = AssignmentCodec.encodeAssignment(
+                        ShardAssignor.assignShards(context.site(), generation, identity, members.values()))
+                .toByteArray();
         return members.keySet().stream().collect(Collectors.toMap(id -> id, id -> encoded));
     }
 
@@ -191,7 +209,12 @@ final class GroupMember {
     private void sendSyncRequest(Map<String, byte[]> assignments) {
         syncInFlight = true;
         int confirmationCount = pendingConfirmations.size();
-        protocol.syncGroup(memberId, generation, assignments, ignoreIfStale(bytes -> onSynced(bytes, confirmationCount)), ignoreIfStale(this::onFailure));
+        protocol.syncGroup(
+                memberId,
+                generation,
+                assignments,
+                ignoreIfStale(bytes -> onSynced(bytes, confirmationCount)),
+                ignoreIfStale(this::onFailure));
     }
 
     private void onSynced(byte[] bytes, int confirmationCount) {
@@ -210,7 +233,11 @@ final class GroupMember {
             return;
         }
         if (state != State.STABLE) {
-            LOG.info("Generation {} has {} workers; the leader is {}", generation, received.workers().size(), received.leader().address());
+            LOG.info(
+                    "Generation {} has {} workers; the leader is {}",
+                    generation,
+                    received.workers().size(),
+                    received.leader().address());
             assignment = received;
             enterState(State.STABLE);
         }
@@ -222,10 +249,12 @@ final class GroupMember {
 
     private boolean isAcceptable(SiteAssignment candidate) {
         Set<String> origins = context.getOtherSites();
-        return origins.equals(joinedOrigins) && candidate.workers().contains(context.self())
+        return origins.equals(joinedOrigins)
+                && candidate.workers().contains(context.self())
                 && candidate.sinkOwners().keySet().containsAll(origins)
                 && candidate.sinkOwners().entrySet().stream()
-                        .allMatch(pool -> origins.contains(pool.getKey()) || !pool.getValue().contains(context.self()));
+                        .allMatch(pool -> origins.contains(pool.getKey())
+                                || !pool.getValue().contains(context.self()));
     }
 
     private void onFailure(KafkaException failure) {
@@ -241,7 +270,10 @@ final class GroupMember {
         }
         enterState(State.JOINING);
         Consumer<Runnable> runUnlessStale = ignoreIfStale(Runnable::run);
-        context.scheduler().schedule(replaced ? DUPLICATE_ADDRESS_BACKOFF : RETRY_BACKOFF, () -> runUnlessStale.accept(this::joinGroup));
+        context.scheduler()
+                .schedule(
+                        replaced ? DUPLICATE_ADDRESS_BACKOFF : RETRY_BACKOFF,
+                        () -> runUnlessStale.accept(this::joinGroup));
     }
 
     private static boolean requiresJoin(KafkaException failure) {

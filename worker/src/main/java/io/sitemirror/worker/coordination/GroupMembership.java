@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /** The {@link Membership} of a running worker, based on Kafka's group coordinator. Thread-safe. */
 public final class GroupMembership implements Membership, AutoCloseable {
     /** The classic group that a site's workers join. */
@@ -35,21 +36,31 @@ public final class GroupMembership implements Membership, AutoCloseable {
     GroupMembership(WorkerContext context, SiteRegistry registry, GroupProtocol protocol, Runnable stopScheduler) {
         this.context = context;
         this.stopScheduler = stopScheduler;
-        registry.getIdentity().thenAccept(identity -> context.scheduler().execute(() -> {
-            if (!leaving) {
-                coordinator = new SiteCoordinator(context, identity, registry, protocol, assignments);
-                earlyConfirmations.forEach(coordinator.getMember()::confirmAssignment);
-                coordinator.getMember().joinGroup();
-            }
-        }));
+        registry.getIdentity()
+                .thenAccept(identity -> context.scheduler().execute(() -> {
+                    if (!leaving) {
+                        coordinator = new SiteCoordinator(context, identity, registry, protocol, assignments);
+                        earlyConfirmations.forEach(coordinator.getMember()::confirmAssignment);
+                        coordinator.getMember().joinGroup();
+                    }
+                }));
     }
 
     /** Starts a thread that joins the group once {@code registry} is loaded. */
-    public static GroupMembership start(String site, WorkerInfo self, ObservableValue<MirrorConfig> config, KafkaClients clients,
-            Transport transport, SiteRegistry registry, ProblemRegistry problems) {
+    public static GroupMembership start(
+            String site,
+            WorkerInfo self,
+            ObservableValue<MirrorConfig> config,
+            KafkaClients clients,
+            Transport transport,
+            SiteRegistry registry,
+            ProblemRegistry problems) {
         KafkaEventLoop eventLoop = clients.startEventLoop("membership");
-        return new GroupMembership(new WorkerContext(site, self, config, eventLoop, transport, problems), registry,
-                new BrokerGroupProtocol(eventLoop, GROUP_ID, self.address().toString()), eventLoop::close);
+        return new GroupMembership(
+                new WorkerContext(site, self, config, eventLoop, transport, problems),
+                registry,
+                new BrokerGroupProtocol(eventLoop, GROUP_ID, self.address().toString()),
+                eventLoop::close);
     }
 
     @Override

@@ -5,6 +5,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.RetriableException;
+
 /** Reports the group failures that outlast a coordinator failover. */
 final class GroupProblems {
     private static final String UNAVAILABLE = "worker_group_unavailable";
@@ -30,14 +31,24 @@ final class GroupProblems {
         }
         if (failure instanceof FencedInstanceIdException) {
             lastReplacementNanos = nowNanos;
-            context.problems().report(DUPLICATE_ADDRESS, subject,
-                    "Another worker of site " + context.site() + " joined the group with the same advertised address.",
-                    "Give each worker its own --advertise address.");
+            context.problems()
+                    .report(
+                            DUPLICATE_ADDRESS,
+                            subject,
+                            "Another worker of site " + context.site()
+                                    + " joined the group with the same advertised address.",
+                            "Give each worker its own --advertise address.");
         } else if (failure instanceof AuthorizationException || nowNanos - firstFailureNanos > REPORT_DELAY_NANOS) {
-            context.problems().report(UNAVAILABLE, subject,
-                    "The worker cannot take part in group " + GroupMembership.GROUP_ID + " at site " + context.site() + ": "
-                            + (failure instanceof RetriableException ? "its coordinator is unavailable." : failure.getMessage()),
-                    "Check the brokers and the worker's connection to them, and grant Read on the group.");
+            context.problems()
+                    .report(
+                            UNAVAILABLE,
+                            subject,
+                            "The worker cannot take part in group " + GroupMembership.GROUP_ID + " at site "
+                                    + context.site() + ": "
+                                    + (failure instanceof RetriableException
+                                            ? "its coordinator is unavailable."
+                                            : failure.getMessage()),
+                            "Check the brokers and the worker's connection to them, and grant Read on the group.");
         }
     }
 

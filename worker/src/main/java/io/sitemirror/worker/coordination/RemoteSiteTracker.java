@@ -1,6 +1,7 @@
 package io.sitemirror.worker.coordination;
 
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.coordination.AnnouncementReceiver.SiteState;
 import io.sitemirror.worker.link.Service;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import io.sitemirror.worker.coordination.AnnouncementReceiver.SiteState;
 
 /**
  * Follows the assignment of one other site through two of its workers, so that the failure of either delays nothing.
@@ -62,7 +62,8 @@ final class RemoteSiteTracker {
         senders.forEach(Sender::onTick);
         updateAssignment();
         Optional<SiteState> state = selectSender().flatMap(AnnouncementReceiver::getSiteState);
-        updateMismatchProblem(state.map(known -> ConfigDigests.findDifferences(localDigests, known.configDigests())).orElse(List.of()));
+        updateMismatchProblem(state.map(known -> ConfigDigests.findDifferences(localDigests, known.configDigests()))
+                .orElse(List.of()));
         updateUnreachableProblem(state.isPresent());
     }
 
@@ -78,12 +79,19 @@ final class RemoteSiteTracker {
         return senders.stream()
                 .map(sender -> sender.receiver)
                 .filter(receiver -> receiver.getSiteState().isPresent())
-                .max(Comparator.comparing((AnnouncementReceiver receiver) -> receiver.getAnnouncement().getConfirmed())
-                        .thenComparingInt(receiver -> receiver.getSiteState().orElseThrow().assignment().generation()));
+                .max(Comparator.comparing((AnnouncementReceiver receiver) ->
+                                receiver.getAnnouncement().getConfirmed())
+                        .thenComparingInt(receiver -> receiver.getSiteState()
+                                .orElseThrow()
+                                .assignment()
+                                .generation()));
     }
 
     private void updateAssignment() {
-        selectSender().ifPresent(receiver -> applyState(receiver.getSiteState().orElseThrow(), receiver.getAnnouncement().getConfirmed()));
+        selectSender()
+                .ifPresent(receiver -> applyState(
+                        receiver.getSiteState().orElseThrow(),
+                        receiver.getAnnouncement().getConfirmed()));
         int expectedSenderCount = assignment != null && assignment.workers().size() > 1 ? 2 : 1;
         if (senders.size() < expectedSenderCount) {
             senders.add(new Sender(false));
@@ -96,7 +104,8 @@ final class RemoteSiteTracker {
         SiteAssignment previous = assignment;
         if (!verifier.verifyClusterId(site, state.clusterId())) {
             assignment = null;
-        } else if (previous == null || state.assignment().generation() > previous.generation()
+        } else if (previous == null
+                || state.assignment().generation() > previous.generation()
                 || (confirmed && ticksSinceConfirmation == REGRESSION_DELAY_TICKS)) {
             assignment = state.assignment();
         }
@@ -114,9 +123,13 @@ final class RemoteSiteTracker {
         if (mismatchTicks == 0) {
             context.problems().clear(CONFIG_MISMATCH, site);
         } else if (mismatchTicks >= REPORT_DELAY_TICKS) {
-            context.problems().report(CONFIG_MISMATCH, site,
-                    "The configuration files of " + context.site() + " and " + site + " differ in: " + String.join(", ", sections) + ".",
-                    "Deploy the same file at every site.");
+            context.problems()
+                    .report(
+                            CONFIG_MISMATCH,
+                            site,
+                            "The configuration files of " + context.site() + " and " + site + " differ in: "
+                                    + String.join(", ", sections) + ".",
+                            "Deploy the same file at every site.");
         }
     }
 
@@ -126,9 +139,13 @@ final class RemoteSiteTracker {
             context.problems().clear(SITE_UNREACHABLE, site);
         } else if (unreachableTicks % REPORT_DELAY_TICKS == 0) {
             Throwable failure = senders.get(0).receiver.getLastFailure();
-            context.problems().report(SITE_UNREACHABLE, site,
-                    "No worker of the site sends its assignment" + (failure == null ? "." : ": " + failure),
-                    "Check the link, the site's workers and brokers, and sites." + site + ".workers. Mirroring resumes by itself.");
+            context.problems()
+                    .report(
+                            SITE_UNREACHABLE,
+                            site,
+                            "No worker of the site sends its assignment" + (failure == null ? "." : ": " + failure),
+                            "Check the link, the site's workers and brokers, and sites." + site
+                                    + ".workers. Mirroring resumes by itself.");
         }
     }
 
@@ -141,13 +158,18 @@ final class RemoteSiteTracker {
 
         Sender(boolean primary) {
             this.primary = primary;
-            receiver = new AnnouncementReceiver(context, site, this::selectAddress, Service.DIRECTORY, RemoteSiteTracker.this::updateAssignment);
+            receiver = new AnnouncementReceiver(
+                    context, site, this::selectAddress, Service.DIRECTORY, RemoteSiteTracker.this::updateAssignment);
         }
 
         void onTick() {
-            boolean unconfirmed = receiver.getLastFailure() == null && !receiver.getAnnouncement().getConfirmed();
+            boolean unconfirmed = receiver.getLastFailure() == null
+                    && !receiver.getAnnouncement().getConfirmed();
             unconfirmedTicks = unconfirmed ? unconfirmedTicks + 1 : 0;
-            boolean duplicate = !primary && receiver.getSiteState().filter(state -> senders.get(0).isConnectedTo(state.senderAddress())).isPresent();
+            boolean duplicate = !primary
+                    && receiver.getSiteState()
+                            .filter(state -> senders.get(0).isConnectedTo(state.senderAddress()))
+                            .isPresent();
             if (duplicate || unconfirmedTicks >= UNCONFIRMED_TIMEOUT_TICKS) {
                 unconfirmedTicks = 0;
                 receiver.reconnect();
@@ -155,13 +177,16 @@ final class RemoteSiteTracker {
         }
 
         private boolean isConnectedTo(String address) {
-            return receiver.getSiteState().filter(state -> state.senderAddress().equals(address)).isPresent();
+            return receiver.getSiteState()
+                    .filter(state -> state.senderAddress().equals(address))
+                    .isPresent();
         }
 
         private HostPort selectAddress() {
             Set<HostPort> addresses = new LinkedHashSet<>(primary ? seeds : List.of());
             getAssignment().ifPresent(known -> known.workers().forEach(worker -> addresses.add(worker.address())));
-            addresses.removeIf(address -> senders.stream().anyMatch(sender -> sender.isConnectedTo(address.toString())));
+            addresses.removeIf(
+                    address -> senders.stream().anyMatch(sender -> sender.isConnectedTo(address.toString())));
             List<HostPort> candidates = addresses.isEmpty() ? seeds : List.copyOf(addresses);
             return candidates.get(Math.floorMod(attemptCount++, candidates.size()));
         }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Computes a site's assignment as a pure function of its members' metadata.
  *
@@ -34,8 +35,13 @@ final class ShardAssignor {
                 return new Member(worker, origins, 0, Map.of());
             }
             Map<String, List<Integer>> ownedShards = new TreeMap<>();
-            ShardPools.getOwners(assignment).forEach((pool, owners) -> ownedShards.put(pool,
-                    IntStream.range(0, owners.size()).filter(shard -> owners.get(shard).equals(worker)).boxed().toList()));
+            ShardPools.getOwners(assignment)
+                    .forEach((pool, owners) -> ownedShards.put(
+                            pool,
+                            IntStream.range(0, owners.size())
+                                    .filter(shard -> owners.get(shard).equals(worker))
+                                    .boxed()
+                                    .toList()));
             return new Member(worker, origins, assignment.generation(), ownedShards);
         }
     }
@@ -45,20 +51,29 @@ final class ShardAssignor {
 
     private ShardAssignor() {}
 
-    static SiteAssignment assignShards(String site, int generation, SiteIdentity identity, Collection<Member> unsortedMembers) {
+    static SiteAssignment assignShards(
+            String site, int generation, SiteIdentity identity, Collection<Member> unsortedMembers) {
         List<Member> members = unsortedMembers.stream()
                 .sorted(Comparator.comparing(member -> member.worker().address().toString()))
                 .toList();
         ShardAssignor assignor = new ShardAssignor();
         assignor.addPool(ShardPools.SOURCE, identity.shardCount(), members);
-        members.stream().flatMap(member -> member.origins().stream()).distinct().sorted()
-                .forEach(origin -> assignor.addPool(ShardPools.getSinkPool(origin), identity.shardCount(),
-                        members.stream().filter(member -> member.origins().contains(origin)).toList()));
+        members.stream()
+                .flatMap(member -> member.origins().stream())
+                .distinct()
+                .sorted()
+                .forEach(origin -> assignor.addPool(
+                        ShardPools.getSinkPool(origin),
+                        identity.shardCount(),
+                        members.stream()
+                                .filter(member -> member.origins().contains(origin))
+                                .toList()));
         assignor.addPool(ShardPools.POSITION, identity.positionShardCount(), members);
         assignor.addPool(ShardPools.LEADER, 1, members);
         Map<String, List<WorkerInfo>> owners = new HashMap<>();
         assignor.pools.forEach(pool -> owners.put(pool.name, pool.assignFreeShards()));
-        return ShardPools.toAssignment(site, generation, members.stream().map(Member::worker).toList(), owners);
+        return ShardPools.toAssignment(
+                site, generation, members.stream().map(Member::worker).toList(), owners);
     }
 
     private void addPool(String name, int shardCount, List<Member> eligibleMembers) {
@@ -85,7 +100,9 @@ final class ShardAssignor {
             Map<WorkerInfo, Integer> firstExcessShards = new LinkedHashMap<>();
             Set<Integer> claimedShards = new HashSet<>();
             // A worker that missed a rebalance still claims its old shards, so the newest claim is valid.
-            for (Member member : members.stream().sorted(Comparator.comparingInt(Member::generation).reversed()).toList()) {
+            for (Member member : members.stream()
+                    .sorted(Comparator.comparingInt(Member::generation).reversed())
+                    .toList()) {
                 for (int shard : member.ownedShards().getOrDefault(name, List.of())) {
                     if (shard < 0 || shard >= shardCount || !claimedShards.add(shard)) {
                         continue;
@@ -106,7 +123,8 @@ final class ShardAssignor {
 
         List<WorkerInfo> assignFreeShards() {
             List<WorkerInfo> workers = members.stream().map(Member::worker).toList();
-            Comparator<WorkerInfo> byLoad = Comparator.comparingInt(this::getShardCount).thenComparingInt(this::getTotalShardCount);
+            Comparator<WorkerInfo> byLoad =
+                    Comparator.comparingInt(this::getShardCount).thenComparingInt(this::getTotalShardCount);
             for (int shard = 0; shard < shardCount; shard++) {
                 if (!owners.containsKey(shard)) {
                     assignShard(shard, Collections.min(workers, byLoad));

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+
 /** Presents a {@link SiteAssignment} as named pools of shards. The leadership is a pool with one shard. */
 final class ShardPools {
     static final String LEADER = "leader";
@@ -28,15 +29,22 @@ final class ShardPools {
     }
 
     /** The inverse of {@link #getOwners}. Unknown pools are ignored. */
-    static SiteAssignment toAssignment(String site, int generation, List<WorkerInfo> workers, Map<String, List<WorkerInfo>> owners) {
+    static SiteAssignment toAssignment(
+            String site, int generation, List<WorkerInfo> workers, Map<String, List<WorkerInfo>> owners) {
         Map<String, List<WorkerInfo>> sinkOwners = new TreeMap<>();
         for (String pool : owners.keySet()) {
             if (pool.startsWith(SINK_PREFIX)) {
                 sinkOwners.put(pool.substring(SINK_PREFIX.length()), requireShards(owners, pool));
             }
         }
-        return new SiteAssignment(site, generation, List.copyOf(workers), requireShards(owners, LEADER).get(0),
-                requireShards(owners, SOURCE), Collections.unmodifiableMap(sinkOwners), requireShards(owners, POSITION));
+        return new SiteAssignment(
+                site,
+                generation,
+                List.copyOf(workers),
+                requireShards(owners, LEADER).get(0),
+                requireShards(owners, SOURCE),
+                Collections.unmodifiableMap(sinkOwners),
+                requireShards(owners, POSITION));
     }
 
     private static List<WorkerInfo> requireShards(Map<String, List<WorkerInfo>> owners, String pool) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+
 /** Connects one worker's group member, failure detector and directory, and publishes the assignments they know. */
 final class SiteCoordinator {
     private final Map<String, RemoteSiteTracker> remoteSites = new TreeMap<>();
@@ -29,7 +30,12 @@ final class SiteCoordinator {
     private Map<String, Long> configDigests = Map.of();
     private @Nullable SiteDescription description;
 
-    SiteCoordinator(WorkerContext context, SiteIdentity identity, SiteRegistry registry, GroupProtocol protocol, ObservableValue<Map<String, SiteAssignment>> assignments) {
+    SiteCoordinator(
+            WorkerContext context,
+            SiteIdentity identity,
+            SiteRegistry registry,
+            GroupProtocol protocol,
+            ObservableValue<Map<String, SiteAssignment>> assignments) {
         this.context = context;
         this.identity = identity;
         this.assignments = assignments;
@@ -70,7 +76,10 @@ final class SiteCoordinator {
         }
         config.sites().forEach((site, siteConfig) -> {
             if (!site.equals(context.site())) {
-                remoteSites.computeIfAbsent(site, unused -> new RemoteSiteTracker(context, site, verifier, this::publishAssignments))
+                remoteSites
+                        .computeIfAbsent(
+                                site,
+                                unused -> new RemoteSiteTracker(context, site, verifier, this::publishAssignments))
                         .setSeeds(siteConfig.workers());
             }
         });
@@ -92,7 +101,8 @@ final class SiteCoordinator {
 
     private void publishAssignments() {
         Map<String, SiteAssignment> knownAssignments = new TreeMap<>();
-        remoteSites.forEach((site, tracker) -> tracker.getAssignment().ifPresent(known -> knownAssignments.put(site, known)));
+        remoteSites.forEach(
+                (site, tracker) -> tracker.getAssignment().ifPresent(known -> knownAssignments.put(site, known)));
         if (member.getAssignment() != null) {
             knownAssignments.put(context.site(), member.getAssignment());
         }
@@ -114,11 +124,15 @@ final class SiteCoordinator {
     }
 
     private void announceState() {
-        Announcement.Builder announcement = Announcement.newBuilder().setConfirmed(member.isStable() && member.isCoordinatorReachable());
+        Announcement.Builder announcement =
+                Announcement.newBuilder().setConfirmed(member.isStable() && member.isCoordinatorReachable());
         if (description != null) {
             announcement.setSite(description);
         }
         directoryAnnouncer.publish(announcement.build());
-        heartbeatAnnouncer.publish(announcement.setCoordinatorReachable(member.isCoordinatorReachable()).setRebalancing(!member.isStable()).build());
+        heartbeatAnnouncer.publish(announcement
+                .setCoordinatorReachable(member.isCoordinatorReachable())
+                .setRebalancing(!member.isStable())
+                .build());
     }
 }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.coordination;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+
 /** The durable facts that the local cluster holds about itself and the other sites. Thread-safe. */
 public interface SiteRegistry {
     /** Completes once the stored state is loaded, unless the cluster belongs to another alias. */

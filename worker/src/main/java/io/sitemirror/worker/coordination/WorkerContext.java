@@ -7,8 +7,15 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.util.Set;
 import java.util.TreeSet;
+
 /** What the state machines of one worker share. */
-record WorkerContext(String site, WorkerInfo self, ObservableValue<MirrorConfig> config, Scheduler scheduler, Transport transport, ProblemRegistry problems) {
+record WorkerContext(
+        String site,
+        WorkerInfo self,
+        ObservableValue<MirrorConfig> config,
+        Scheduler scheduler,
+        Transport transport,
+        ProblemRegistry problems) {
     /** Returns the other sites of the current configuration. */
     Set<String> getOtherSites() {
         Set<String> sites = new TreeSet<>(config.get().sites().keySet());

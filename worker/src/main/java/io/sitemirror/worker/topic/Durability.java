@@ -1,12 +1,9 @@
 package io.sitemirror.worker.topic;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.config.TopicConfig;
 
 /** The replication settings of the topics that workers create. */
@@ -17,20 +14,15 @@ record Durability(short replicationFactor) {
      * Resolves {@code replication.factor}, where 0 selects 3 or the broker count if lower. A broker that is down is
      * missing from the cluster metadata, so the replicas of {@code __consumer_offsets} count as brokers too.
      */
-    static Durability resolve(Admin admin, int configuredFactor) throws ExecutionException, InterruptedException {
+    static Durability resolve(Admin admin, int configuredFactor) {
         if (configuredFactor > 0) {
             return new Durability((short) configuredFactor);
         }
-        // The coordinator lookup makes a new cluster create __consumer_offsets.
-        admin.listConsumerGroupOffsets(InternalTopics.PREFIX + "workers").all().get();
         Set<Integer> brokerIds = new HashSet<>();
-        admin.describeCluster().nodes().get().forEach(broker -> brokerIds.add(broker.id()));
-        for (TopicDescription topic : admin.describeTopics(List.of("__consumer_offsets"))
-                .allTopicNames()
-                .get()
-                .values()) {
-            topic.partitions().forEach(partition -> partition.replicas().forEach(broker -> brokerIds.add(broker.id())));
-        }
+        TopicAdmin.getResult(admin.describeCluster().nodes()).forEach(broker -> brokerIds.add(broker.id()));
+        TopicAdmin.describeOffsetsTopic(admin)
+                .partitions()
+                .forEach(partition -> partition.replicas().forEach(broker -> brokerIds.add(broker.id())));
         return new Durability((short) Math.min(DEFAULT_FACTOR, brokerIds.size()));
     }
 

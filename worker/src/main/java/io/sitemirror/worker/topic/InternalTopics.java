@@ -7,10 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -95,22 +95,17 @@ public final class InternalTopics implements AutoCloseable {
                 if (missing) {
                     createTopic(name, partitionCount, extraConfigs);
                 }
-                TopicDescription description = admin.describeTopics(List.of(name))
-                        .allTopicNames()
-                        .get()
-                        .values()
-                        .iterator()
-                        .next();
+                TopicDescription description = TopicAdmin.getResult(TopicAdmin.describeTopic(admin, name));
                 problems.clear(PROBLEM_KIND, name);
                 result.complete(description);
                 return;
-            } catch (ExecutionException e) {
-                missing = e.getCause() instanceof UnknownTopicOrPartitionException;
-                if (!missing && !closed && !(e.getCause() instanceof TopicExistsException)) {
+            } catch (KafkaException e) {
+                missing = e instanceof UnknownTopicOrPartitionException;
+                if (!missing && !closed && !(e instanceof TopicExistsException)) {
                     problems.report(
                             PROBLEM_KIND,
                             name,
-                            "Cannot create or describe the topic: " + e.getCause(),
+                            "Cannot create or describe the topic: " + e,
                             "Start at least replication.factor brokers, and grant Create and Describe on the topic"
                                     + " prefix " + PREFIX + " and Describe on __consumer_offsets.");
                 }
@@ -119,14 +114,13 @@ public final class InternalTopics implements AutoCloseable {
         }
     }
 
-    private void createTopic(String name, int partitionCount, Map<String, String> extraConfigs)
-            throws ExecutionException, InterruptedException {
+    private void createTopic(String name, int partitionCount, Map<String, String> extraConfigs) {
         Durability durability =
                 Durability.resolve(admin, config.get().replication().factor());
         Map<String, String> configs = new HashMap<>(DEFAULT_CONFIGS);
         configs.putAll(durability.getTopicConfigs());
         configs.putAll(extraConfigs);
         NewTopic topic = new NewTopic(name, partitionCount, durability.replicationFactor()).configs(configs);
-        admin.createTopics(List.of(topic)).all().get();
+        TopicAdmin.getResult(admin.createTopics(List.of(topic)).all());
     }
 }

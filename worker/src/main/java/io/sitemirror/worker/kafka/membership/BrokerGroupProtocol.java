@@ -54,7 +54,8 @@ public final class BrokerGroupProtocol implements GroupProtocol {
     }
 
     @Override
-    public void joinGroup(String memberId, byte[] metadata, Consumer<JoinResult> onSuccess, Consumer<KafkaException> onFailure) {
+    public void joinGroup(
+            String memberId, byte[] metadata, Consumer<JoinResult> onSuccess, Consumer<KafkaException> onFailure) {
         JoinGroupRequestData data = new JoinGroupRequestData()
                 .setGroupId(groupId)
                 .setGroupInstanceId(ownInstanceId)
@@ -62,8 +63,12 @@ public final class BrokerGroupProtocol implements GroupProtocol {
                 .setSessionTimeoutMs(sessionTimeoutMs)
                 .setRebalanceTimeoutMs(sessionTimeoutMs + REBALANCE_TIMEOUT_MARGIN_MS)
                 .setProtocolType(PROTOCOL_TYPE);
-        data.protocols().add(new JoinGroupRequestProtocol().setName(PROTOCOL_NAME).setMetadata(metadata));
-        coordinators.send(groupId, REBALANCE_CONNECTION_INDEX, new JoinGroupRequest.Builder(data),
+        data.protocols()
+                .add(new JoinGroupRequestProtocol().setName(PROTOCOL_NAME).setMetadata(metadata));
+        coordinators.send(
+                groupId,
+                REBALANCE_CONNECTION_INDEX,
+                new JoinGroupRequest.Builder(data),
                 data.rebalanceTimeoutMs() + REQUEST_TIMEOUT_MS,
                 (JoinGroupResponse response) -> {
                     if (response.error() == Errors.INVALID_SESSION_TIMEOUT) {
@@ -75,7 +80,12 @@ public final class BrokerGroupProtocol implements GroupProtocol {
     }
 
     @Override
-    public void syncGroup(String memberId, int generation, Map<String, byte[]> assignments, Consumer<byte[]> onSuccess, Consumer<KafkaException> onFailure) {
+    public void syncGroup(
+            String memberId,
+            int generation,
+            Map<String, byte[]> assignments,
+            Consumer<byte[]> onSuccess,
+            Consumer<KafkaException> onFailure) {
         SyncGroupRequestData data = new SyncGroupRequestData()
                 .setGroupId(groupId)
                 .setGroupInstanceId(ownInstanceId)
@@ -85,9 +95,13 @@ public final class BrokerGroupProtocol implements GroupProtocol {
                 .setProtocolName(PROTOCOL_NAME);
         assignments.forEach((assigneeId, assignment) -> data.assignments()
                 .add(new SyncGroupRequestAssignment().setMemberId(assigneeId).setAssignment(assignment)));
-        coordinators.send(groupId, REBALANCE_CONNECTION_INDEX, new SyncGroupRequest.Builder(data),
+        coordinators.send(
+                groupId,
+                REBALANCE_CONNECTION_INDEX,
+                new SyncGroupRequest.Builder(data),
                 sessionTimeoutMs + REQUEST_TIMEOUT_MS,
-                (SyncGroupResponse response) -> completeRequest(response.error(), () -> onSuccess.accept(response.data().assignment()), onFailure),
+                (SyncGroupResponse response) -> completeRequest(
+                        response.error(), () -> onSuccess.accept(response.data().assignment()), onFailure),
                 onFailure);
     }
 
@@ -98,22 +112,38 @@ public final class BrokerGroupProtocol implements GroupProtocol {
                 .setGroupInstanceId(memberId.equals(NO_MEMBER_ID) ? null : ownInstanceId)
                 .setMemberId(memberId)
                 .setGenerationId(generation);
-        coordinators.send(groupId, HEARTBEAT_CONNECTION_INDEX, new HeartbeatRequest.Builder(data), REQUEST_TIMEOUT_MS,
-                (HeartbeatResponse response) -> completeRequest(response.error(), onSuccess, onFailure), onFailure);
+        coordinators.send(
+                groupId,
+                HEARTBEAT_CONNECTION_INDEX,
+                new HeartbeatRequest.Builder(data),
+                REQUEST_TIMEOUT_MS,
+                (HeartbeatResponse response) -> completeRequest(response.error(), onSuccess, onFailure),
+                onFailure);
     }
 
     @Override
     public void removeMember(String instanceId, String reason, Runnable onSuccess, Consumer<KafkaException> onFailure) {
-        MemberIdentity member = new MemberIdentity().setMemberId(NO_MEMBER_ID).setGroupInstanceId(instanceId).setReason(reason);
-        coordinators.send(groupId, HEARTBEAT_CONNECTION_INDEX, new LeaveGroupRequest.Builder(groupId, List.of(member)), REQUEST_TIMEOUT_MS,
+        MemberIdentity member = new MemberIdentity()
+                .setMemberId(NO_MEMBER_ID)
+                .setGroupInstanceId(instanceId)
+                .setReason(reason);
+        coordinators.send(
+                groupId,
+                HEARTBEAT_CONNECTION_INDEX,
+                new LeaveGroupRequest.Builder(groupId, List.of(member)),
+                REQUEST_TIMEOUT_MS,
                 (LeaveGroupResponse response) -> completeRequest(
-                        response.error() == Errors.UNKNOWN_MEMBER_ID ? Errors.NONE : response.error(), onSuccess, onFailure),
+                        response.error() == Errors.UNKNOWN_MEMBER_ID ? Errors.NONE : response.error(),
+                        onSuccess,
+                        onFailure),
                 onFailure);
     }
 
     private static JoinResult toJoinResult(JoinGroupResponse response) {
         Map<String, ByteBuffer> memberMetadata = new HashMap<>();
-        response.data().members().forEach(member -> memberMetadata.put(member.memberId(), ByteBuffer.wrap(member.metadata())));
+        response.data()
+                .members()
+                .forEach(member -> memberMetadata.put(member.memberId(), ByteBuffer.wrap(member.metadata())));
         return new JoinResult(response.data().memberId(), response.data().generationId(), memberMetadata);
     }
 

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
+
 /**
  * The requests of one static member of a classic group. Each request gets exactly one callback; nothing is retried.
  *
@@ -20,10 +21,16 @@ public interface GroupProtocol {
      */
     record JoinResult(String memberId, int generation, Map<String, ByteBuffer> memberMetadata) {}
 
-    void joinGroup(String memberId, byte[] metadata, Consumer<JoinResult> onSuccess, Consumer<KafkaException> onFailure);
+    void joinGroup(
+            String memberId, byte[] metadata, Consumer<JoinResult> onSuccess, Consumer<KafkaException> onFailure);
 
     /** Fetches this member's assignment. The member that computed {@code assignments}, by member ID, stores them. */
-    void syncGroup(String memberId, int generation, Map<String, byte[]> assignments, Consumer<byte[]> onSuccess, Consumer<KafkaException> onFailure);
+    void syncGroup(
+            String memberId,
+            int generation,
+            Map<String, byte[]> assignments,
+            Consumer<byte[]> onSuccess,
+            Consumer<KafkaException> onFailure);
 
     void sendHeartbeat(String memberId, int generation, Runnable onSuccess, Consumer<KafkaException> onFailure);
 

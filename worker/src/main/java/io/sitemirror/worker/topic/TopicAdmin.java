@@ -1,0 +1,248 @@
+package io.sitemirror.worker.topic;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.coordination.GroupMembership;
+import io.sitemirror.worker.kafka.KafkaClients;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/**
+ * Blocking topic operations on the local cluster, which throw {@link KafkaException}. Batch operations pass the failure
+ * of one topic to {@code onFailure} and return the results of the others.
+ */
+final class TopicAdmin {
+    private static final int MAX_TOPICS_PER_REQUEST = 300;
+    private static final int DESCRIBE_TIMEOUT_MS = 5_000;
+    private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration INSPECTION_POLL_TIMEOUT = Duration.ofMillis(100);
+
+    private final Admin admin;
+    private final KafkaClients clients;
+
+    TopicAdmin(Admin admin, KafkaClients clients) {
+        this.admin = admin;
+        this.clients = clients;
+    }
+
+    /** Waits for {@code future} and rethrows its failure as a {@link KafkaException}. */
+    static <T> T getResult(Future<T> future) {
+        try {
+            return future.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
+    }
+
+    /** Describes {@code __consumer_offsets}, after a coordinator lookup that makes a new cluster create it. */
+    static TopicDescription describeOffsetsTopic(Admin admin) {
+        getResult(admin.listConsumerGroupOffsets(GroupMembership.GROUP_ID).all());
+        return getResult(describeTopic(admin, "__consumer_offsets"));
+    }
+
+    static Future<TopicDescription> describeTopic(Admin admin, String name) {
+        return Objects.requireNonNull(
+                admin.describeTopics(List.of(name)).topicNameValues().get(name));
+    }
+
+    Future<TopicDescription> describeTopic(String name) {
+        return describeTopic(admin, name);
+    }
+
+    String getClusterId() {
+        return getResult(admin.describeCluster().clusterId());
+    }
+
+    int getOffsetsPartitionCount() {
+        return describeOffsetsTopic(admin).partitions().size();
+    }
+
+    /** Returns the effective configs by topic. */
+    Map<String, Map<String, String>> describeConfigs(
+            Collection<String> names, BiConsumer<String, KafkaException> onFailure) {
+        return sendInBatches(
+                names,
+                onFailure,
+                batch -> toTopicKeys(
+                        admin.describeConfigs(
+                                        batch.stream()
+                                                .map(TopicAdmin::toResource)
+                                                .toList(),
+                                        new DescribeConfigsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
+                                .values(),
+                        config -> CopyConfigs.intern(config.entries().stream()
+                                .filter(entry -> entry.value() != null)
+                                .collect(Collectors.toUnmodifiableMap(ConfigEntry::name, ConfigEntry::value)))));
+    }
+
+    /** Sets the given configs and keeps all others. Returns the topics that were altered. */
+    Set<String> alterConfigs(Map<String, Map<String, String>> configs, BiConsumer<String, KafkaException> onFailure) {
+        return sendInBatches(configs.keySet(), onFailure, batch -> {
+                    Map<ConfigResource, Collection<AlterConfigOp>> operations = new HashMap<>();
+                    batch.forEach(name -> operations.put(
+                            toResource(name),
+                            configs.getOrDefault(name, Map.of()).entrySet().stream()
+                                    .map(entry -> new AlterConfigOp(
+                                            new ConfigEntry(entry.getKey(), entry.getValue()),
+                                            AlterConfigOp.OpType.SET))
+                                    .toList()));
+                    return toTopicKeys(admin.incrementalAlterConfigs(operations).values(), unused -> true);
+                })
+                .keySet();
+    }
+
+    /** Returns the topics whose partition count was increased. */
+    Set<String> createPartitions(Map<String, Integer> partitionCounts, BiConsumer<String, KafkaException> onFailure) {
+        return sendInBatches(
+                        partitionCounts.keySet(),
+                        onFailure,
+                        batch -> admin.createPartitions(batch.stream()
+                                        .collect(Collectors.toMap(
+                                                name -> name,
+                                                name -> NewPartitions.increaseTo(
+                                                        partitionCounts.getOrDefault(name, 0)))))
+                                .values())
+                .keySet();
+    }
+
+    /** Creates a copy of each of {@code origins}, keyed by the copy's name, and returns the topic IDs. */
+    Map<String, Uuid> createCopies(
+            Map<String, OriginTopic> origins, int configuredFactor, BiConsumer<String, KafkaException> onFailure) {
+        Durability durability = Durability.resolve(admin, configuredFactor);
+        return sendInBatches(origins.keySet(), onFailure, batch -> {
+            List<NewTopic> topics = new ArrayList<>();
+            for (String name : batch) {
+                OriginTopic origin = Objects.requireNonNull(origins.get(name));
+                Map<String, String> configs = new HashMap<>(durability.getTopicConfigs());
+                configs.putAll(CopyConfigs.computeExpected(origin.configs(), Map.of()));
+                topics.add(
+                        new NewTopic(name, origin.partitionCount(), durability.replicationFactor()).configs(configs));
+            }
+            CreateTopicsResult result = admin.createTopics(topics);
+            return batch.stream().collect(Collectors.toMap(name -> name, result::topicId));
+        });
+    }
+
+    /** Returns whether the first record of any partition lacks the origin header. The sink checks the last ones. */
+    boolean containsForeignRecords(String name, int partitionCount) {
+        List<TopicPartition> partitions = IntStream.range(0, partitionCount)
+                .mapToObj(index -> new TopicPartition(name, index))
+                .toList();
+        KafkaConsumer<byte[], byte[]> consumer = createConsumer(partitions);
+        try {
+            Map<TopicPartition, Long> uninspected = new HashMap<>(consumer.endOffsets(partitions, INSPECTION_TIMEOUT));
+            long deadlineNanos = System.nanoTime() + INSPECTION_TIMEOUT.toNanos();
+            while (true) {
+                uninspected
+                        .entrySet()
+                        .removeIf(end -> consumer.position(end.getKey(), INSPECTION_TIMEOUT) >= end.getValue());
+                if (uninspected.isEmpty()) {
+                    return false;
+                }
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new TimeoutException("Cannot read the first record of every partition");
+                }
+                ConsumerRecords<byte[], byte[]> records = consumer.poll(INSPECTION_POLL_TIMEOUT);
+                for (TopicPartition partition : records.partitions()) {
+                    if (records.records(partition).get(0).headers().lastHeader(OriginHeader.KEY) == null) {
+                        return true;
+                    }
+                    uninspected.remove(partition);
+                    deadlineNanos = System.nanoTime() + INSPECTION_TIMEOUT.toNanos();
+                }
+                consumer.pause(records.partitions());
+            }
+        } finally {
+            closeConsumer(consumer);
+        }
+    }
+
+    /** Returns a consumer without a group that reads {@code partitions} from their start. */
+    KafkaConsumer<byte[], byte[]> createConsumer(List<TopicPartition> partitions) {
+        Map<String, Object> properties =
+                clients.createProperties(Thread.currentThread().getName());
+        properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
+        properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        properties.put(ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
+        properties.put(ConsumerConfig.METRIC_REPORTER_CLASSES_CONFIG, "");
+        KafkaConsumer<byte[], byte[]> consumer =
+                new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        consumer.assign(partitions);
+        return consumer;
+    }
+
+    /** Closes {@code consumer} without waiting for its pending fetch, also on an interrupted thread. */
+    static void closeConsumer(KafkaConsumer<?, ?> consumer) {
+        boolean interrupted = Thread.interrupted();
+        consumer.close(CloseOptions.timeout(Duration.ZERO));
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static <T> Map<String, T> sendInBatches(
+            Collection<String> names,
+            BiConsumer<String, KafkaException> onFailure,
+            Function<List<String>, Map<String, KafkaFuture<T>>> sendRequest) {
+        List<String> allNames = List.copyOf(names);
+        Map<String, T> results = new HashMap<>();
+        for (int start = 0; start < allNames.size(); start += MAX_TOPICS_PER_REQUEST) {
+            sendRequest
+                    .apply(allNames.subList(start, Math.min(allNames.size(), start + MAX_TOPICS_PER_REQUEST)))
+                    .forEach((name, future) -> {
+                        try {
+                            results.put(name, getResult(future));
+                        } catch (ApiException e) {
+                            onFailure.accept(name, e);
+                        }
+                    });
+        }
+        return results;
+    }
+
+    private static <T, R> Map<String, KafkaFuture<R>> toTopicKeys(
+            Map<ConfigResource, KafkaFuture<T>> futures, KafkaFuture.BaseFunction<T, R> convertResult) {
+        Map<String, KafkaFuture<R>> results = new HashMap<>();
+        futures.forEach((resource, future) -> results.put(resource.name(), future.thenApply(convertResult)));
+        return results;
+    }
+
+    private static ConfigResource toResource(String name) {
+        return new ConfigResource(ConfigResource.Type.TOPIC, name);
+    }
+}

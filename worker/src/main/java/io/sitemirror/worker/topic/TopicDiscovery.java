@@ -1,0 +1,134 @@
+package io.sitemirror.worker.topic;
+
+import io.sitemirror.worker.kafka.metadata.TopicLister.ListedTopic;
+import io.sitemirror.worker.topic.CatalogEntry.ListingComplete;
+import io.sitemirror.worker.topic.CatalogEntry.Local;
+import io.sitemirror.worker.topic.TopicNames.Exclusion;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the catalog's entries of local topics equal to the cluster's topics.
+ *
+ * <p>A listing comes from any broker and may be stale. Partition counts therefore only increase, and a missing or
+ * recreated topic counts only if a later listing confirms it.
+ */
+final class TopicDiscovery {
+    private static final Logger LOG = LoggerFactory.getLogger(TopicDiscovery.class);
+    private static final long CONFIRMATION_DELAY_NANOS = Duration.ofMillis(900).toNanos();
+
+    private final ReconcilerContext context;
+    private final TopicConfigCache configCache;
+    private Map<Uuid, Long> firstMissNanos = Map.of();
+
+    TopicDiscovery(ReconcilerContext context) {
+        this.context = context;
+        configCache = new TopicConfigCache(context);
+    }
+
+    void applyListing(Map<String, ListedTopic> listing) {
+        CatalogState state = context.store().getState();
+        Map<String, ListedTopic> topics = new HashMap<>(listing);
+        List<Local> deletions = mergeStoredTopics(state, topics);
+        Map<String, Uuid> exportableIds = new HashMap<>();
+        for (ListedTopic topic : topics.values()) {
+            if (state.getCopy(topic.name()) == null) {
+                findExclusion(topic.name())
+                        .ifPresentOrElse(
+                                exclusion -> reportExclusion(topic.name(), exclusion),
+                                () -> exportableIds.put(topic.name(), topic.topicId()));
+            }
+        }
+        configCache.refreshConfigs(exportableIds);
+        IdentityHashMap<Map<String, String>, Map<String, String>> exportedConfigs = new IdentityHashMap<>();
+        List<CatalogEntry> entries = new ArrayList<>();
+        for (ListedTopic topic : topics.values()) {
+            Map<String, String> configs =
+                    exportedConfigs.computeIfAbsent(configCache.getConfigs(topic.name()), CopyConfigs::selectExported);
+            int partitionCount = topic.partitionCount();
+            Local stored = state.getLocal(topic.name());
+            if (stored != null && stored.topicId().equals(topic.topicId())) {
+                partitionCount = Math.max(partitionCount, stored.partitionCount());
+                configs = configs.isEmpty() ? stored.configs() : configs;
+            }
+            entries.add(new Local(topic.name(), topic.topicId(), partitionCount, configs));
+        }
+        entries.add(new ListingComplete());
+        context.store().updateEntries(entries, deletions);
+    }
+
+    /** Puts the stored topics whose absence is unconfirmed into {@code topics}, and returns the deleted ones. */
+    private List<Local> mergeStoredTopics(CatalogState state, Map<String, ListedTopic> topics) {
+        List<Local> missingTopics = state.getEntries(Local.class).stream()
+                .filter(stored -> !topics.containsKey(stored.name())
+                        || !topics.get(stored.name()).topicId().equals(stored.topicId()))
+                .toList();
+        Set<String> deniedNames = findDeniedTopics(
+                missingTopics.stream()
+                        .map(Local::name)
+                        .filter(name -> !topics.containsKey(name))
+                        .toList(),
+                state);
+        long nowNanos = System.nanoTime();
+        Map<Uuid, Long> missNanos = new HashMap<>();
+        List<Local> deletions = new ArrayList<>();
+        for (Local stored : missingTopics) {
+            long firstNanos = firstMissNanos.getOrDefault(stored.topicId(), nowNanos);
+            missNanos.put(stored.topicId(), firstNanos);
+            if (nowNanos - firstNanos < CONFIRMATION_DELAY_NANOS || deniedNames.contains(stored.name())) {
+                topics.put(stored.name(), new ListedTopic(stored.name(), stored.topicId(), stored.partitionCount()));
+            } else if (topics.containsKey(stored.name())) {
+                LOG.info("Topic {} was recreated; its ID was {}", stored.name(), stored.topicId());
+            } else {
+                LOG.info("Topic {} was deleted", stored.name());
+                deletions.add(stored);
+            }
+        }
+        firstMissNanos = missNanos;
+        return deletions;
+    }
+
+    /** A listing silently omits the topics that the worker may not describe, whereas DescribeConfigs fails for them. */
+    private Set<String> findDeniedTopics(List<String> unlistedNames, CatalogState state) {
+        Set<String> deniedNames = new HashSet<>();
+        context.admin()
+                .describeConfigs(
+                        unlistedNames.stream()
+                                .filter(name -> state.getCopy(name) == null
+                                        && findExclusion(name).isEmpty())
+                                .toList(),
+                        (name, failure) -> {
+                            if (failure instanceof AuthorizationException) {
+                                deniedNames.add(name);
+                            }
+                        });
+        return deniedNames;
+    }
+
+    private Optional<Exclusion> findExclusion(String name) {
+        return TopicNames.findExclusion(context.config().get(), context.site(), name);
+    }
+
+    private void reportExclusion(String name, Exclusion exclusion) {
+        if (!exclusion.intended()) {
+            context.problems()
+                    .report(
+                            "topic_not_mirrored",
+                            name,
+                            "The topic of site " + context.site() + " is not mirrored, because " + exclusion.reason()
+                                    + ".",
+                            "Use another topic name, or add this one to topics.exclude.");
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.sitemirror.worker.topic;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** The rules that decide by name whether a topic is mirrored. */
+public final class TopicNames {
+    private static final int MAX_NAME_LENGTH = 249;
+    private static final Pattern LEGAL_NAME = Pattern.compile("[a-zA-Z0-9._-]{1," + MAX_NAME_LENGTH + "}");
+    private static final Set<String> KAFKA_INTERNAL_TOPICS =
+            Set.of("__consumer_offsets", "__transaction_state", "__share_group_state", "__remote_log_metadata");
+
+    /**
+     * Why a topic is not mirrored.
+     *
+     * @param intended false if the configuration includes the topic, so that the operator expects a copy
+     */
+    public record Exclusion(String reason, boolean intended) {}
+
+    private TopicNames() {}
+
+    /** Returns the name that the copies of a topic have at all other sites. */
+    public static String getRemoteName(String originSite, String originTopic) {
+        return originSite + "." + originTopic;
+    }
+
+    /** Returns why the topic {@code name} of {@code site} is not mirrored. The origin and the target both apply this. */
+    public static Optional<Exclusion> findExclusion(MirrorConfig config, String site, String name) {
+        if (KAFKA_INTERNAL_TOPICS.contains(name) || name.startsWith(InternalTopics.PREFIX)) {
+            return Optional.of(new Exclusion("it is an internal topic", true));
+        }
+        if (!config.topics().isIncluded(name)) {
+            return Optional.of(new Exclusion("topics.include or topics.exclude leaves it out", true));
+        }
+        String prefix = name.substring(0, Math.max(0, name.indexOf('.')));
+        if (!prefix.equals(site) && config.sites().containsKey(prefix)) {
+            return Optional.of(new Exclusion("its name is reserved for a copy from site " + prefix, false));
+        }
+        if (getRemoteName(site, name).length() > MAX_NAME_LENGTH) {
+            return Optional.of(new Exclusion(
+                    "with the prefix '" + site + ".' its name exceeds " + MAX_NAME_LENGTH + " characters", false));
+        }
+        return Optional.empty();
+    }
+
+    static boolean isLegal(String name) {
+        return LEGAL_NAME.matcher(name).matches();
+    }
+}
