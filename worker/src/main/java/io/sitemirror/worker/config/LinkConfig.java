@@ -25,4 +25,12 @@ public record LinkConfig(
             throw new IllegalArgumentException("'budget' must be at least " + MIN_BUDGET + ", found " + budget);
         }
     }
+
+    /** Returns the sites that {@code localSite} reaches over this link; none if it is at neither end. */
+    public List<String> getRemoteSites(String localSite) {
+        if (site.equals(localSite)) {
+            return peers;
+        }
+        return peers.contains(localSite) ? List.of(site) : List.of();
+    }
 }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.config;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -63,6 +64,11 @@ public record MirrorConfig(
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(
                         "unknown site '" + name + "'" + Suggestions.suggest(name, siteNames)));
+    }
+
+    /** Returns the names of all sites but {@code site}, in file order. */
+    public List<String> getOtherSites(String site) {
+        return sites.keySet().stream().filter(name -> !name.equals(site)).toList();
     }
 
     /** Returns the site {@code name}, or throws {@link IllegalArgumentException}. */

@@ -103,9 +103,7 @@ public final class StatusService {
         return CompletableFuture.allOf(responses)
                 .handle((unused, unreachableWorkerFailure) -> SiteAggregator.aggregate(
                         site,
-                        config.get().sites().keySet().stream()
-                                .filter(name -> !name.equals(site))
-                                .toList(),
+                        config.get().getOtherSites(site),
                         getLinkBudgets(),
                         workers.stream()
                                 .map(worker -> new SiteStatus.Worker(
@@ -119,11 +117,9 @@ public final class StatusService {
     List<LinkBudget> getLinkBudgets() {
         List<LinkBudget> budgets = new ArrayList<>();
         config.get().links().forEach((name, link) -> {
-            if (link.site().equals(site) || link.peers().contains(site)) {
+            if (!link.getRemoteSites(site).isEmpty()) {
                 budgets.add(new LinkBudget(
-                        name,
-                        link.site().equals(site) ? link.peers() : List.of(link.site()),
-                        link.budget().bitsPerSecond()));
+                        name, link.getRemoteSites(site), link.budget().bitsPerSecond()));
             }
         });
         return budgets;

@@ -40,7 +40,8 @@ public final class ProblemRegistry {
                 .toList();
     }
 
-    private static String escapeControlCharacters(String text) {
+    /** Keeps a topic or group name from adding lines to a log or escape sequences to a terminal. */
+    public static String escapeControlCharacters(String text) {
         return text.replaceAll("\\p{Cc}", "?");
     }
 }

@@ -1,0 +1,73 @@
+package io.sitemirror.worker.preflight;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.config.TopicConfig;
+
+/** Checks the settings of origin topics on which P1 and P7 depend. */
+final class DurabilityCheck {
+    /** The outage that retention should outlast. */
+    static final Duration MIN_RETENTION = Duration.ofHours(24);
+
+    private final SiteTopics topics;
+    private final Findings findings;
+
+    DurabilityCheck(SiteTopics topics, Findings findings) {
+        this.topics = topics;
+        this.findings = findings;
+    }
+
+    void run() {
+        checkTopics(
+                "replication factor",
+                topic -> topic.partitions().stream()
+                        .anyMatch(partition -> partition.replicas().size() < 3),
+                "With fewer than 3 replicas, one broker failure loses saved records or stops writes",
+                "Reassign the partitions to 3 replicas.");
+        checkTopics(
+                TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+                hasNumber(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, count -> count < 2),
+                "A write is acknowledged when only one broker has it",
+                "Set min.insync.replicas=2, and acks=all in producers.");
+        checkTopics(
+                "unclean election",
+                topic -> topics.findConfig(topic, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG)
+                        .map(Boolean::parseBoolean)
+                        .orElse(false),
+                "A replica that lacks saved records can become leader",
+                "Set unclean.leader.election.enable=false.");
+        checkTopics(
+                TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG,
+                hasNumber(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, count -> count > 1),
+                "A power loss of the whole site can lose the last saved records",
+                "Set flush.messages=1 on topics that must survive it.");
+        checkTopics(
+                TopicConfig.RETENTION_MS_CONFIG,
+                hasNumber(
+                        TopicConfig.RETENTION_MS_CONFIG,
+                        retentionMs -> retentionMs >= 0 && retentionMs < MIN_RETENTION.toMillis()),
+                "An outage of under " + MIN_RETENTION.toHours()
+                        + " hours lets retention delete records before they are copied",
+                "Raise retention.ms above the longest outage plus its recovery time.");
+    }
+
+    private Predicate<TopicDescription> hasNumber(String key, LongPredicate condition) {
+        return topic -> topics.findConfig(topic, key)
+                .map(value -> condition.test(Long.parseLong(value)))
+                .orElse(false);
+    }
+
+    private void checkTopics(String check, Predicate<TopicDescription> unsafe, String cause, String fix) {
+        List<TopicDescription> originTopics = topics.getOriginTopics();
+        List<String> unsafeNames =
+                originTopics.stream().filter(unsafe).map(TopicDescription::name).toList();
+        if (unsafeNames.isEmpty()) {
+            findings.addSuccess(check, "Safe on all " + originTopics.size() + " origin topics.");
+        } else {
+            findings.addWarning(check, cause + ": " + Findings.summarizeNames(unsafeNames) + ".", fix);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.sitemirror.worker.preflight;
+
+import io.sitemirror.client.OriginPartition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.AuthorizationException;
+
+/** Checks the principal's ACLs through authorized operations and requests that change nothing. */
+final class PermissionCheck {
+    private static final String INTERNAL_PREFIX = "__sitemirror.";
+    private static final String OFFSETS_TOPIC = "__consumer_offsets";
+    private static final String PROBE_NAME = "permission-check";
+
+    private final Map<String, List<String>> resourcesByMissingPermission = new TreeMap<>();
+    private final Admin admin;
+    private final SiteTopics topics;
+
+    PermissionCheck(Admin admin, SiteTopics topics) {
+        this.admin = admin;
+        this.topics = topics;
+    }
+
+    void run(Findings findings) throws ExecutionException, InterruptedException {
+        requireOperations(topics.getOriginTopics(), AclOperation.READ, AclOperation.DESCRIBE_CONFIGS);
+        requireOperations(findTopics(INTERNAL_PREFIX), AclOperation.READ, AclOperation.WRITE);
+        requireOperations(findTopics(OFFSETS_TOPIC), AclOperation.READ);
+        requireCreate(INTERNAL_PREFIX);
+        for (String origin : topics.config().getOtherSites(topics.site())) {
+            requireOperations(
+                    topics.getCopies(origin),
+                    AclOperation.READ,
+                    AclOperation.WRITE,
+                    AclOperation.ALTER,
+                    AclOperation.ALTER_CONFIGS);
+            requireCreate(OriginPartition.getRemoteTopicName(origin, ""));
+        }
+        requireAuthorized(admin.describeTopics(List.of(OFFSETS_TOPIC)).allTopicNames(), "READ on topic", OFFSETS_TOPIC);
+        requireAuthorized(
+                admin.describeTransactions(List.of(INTERNAL_PREFIX + PROBE_NAME))
+                        .all(),
+                "WRITE on transactional ID prefix",
+                INTERNAL_PREFIX);
+        requireAuthorized(
+                admin.listConsumerGroupOffsets(INTERNAL_PREFIX + PROBE_NAME).all(),
+                "READ on group prefix",
+                INTERNAL_PREFIX);
+        if (topics.config().groups().isIncluded(PROBE_NAME)) {
+            requireAuthorized(admin.listConsumerGroupOffsets(PROBE_NAME).all(), "READ on group", "*");
+        }
+        if (resourcesByMissingPermission.isEmpty()) {
+            findings.addSuccess(
+                    "permissions",
+                    "No ACL is missing on the " + topics.topics().size()
+                            + " visible topics, groups or transactional IDs.");
+        }
+        resourcesByMissingPermission.forEach((permission, resources) -> findings.addFailure(
+                "permissions",
+                "The Kafka principal lacks " + permission + " " + Findings.summarizeNames(resources),
+                "Grant it; docs/security.md lists the required ACLs."));
+    }
+
+    private List<TopicDescription> findTopics(String prefix) {
+        return topics.topics().stream()
+                .filter(topic -> topic.name().startsWith(prefix))
+                .toList();
+    }
+
+    private void requireOperations(List<TopicDescription> requiredTopics, AclOperation... operations) {
+        for (AclOperation operation : operations) {
+            requiredTopics.stream()
+                    .filter(topic -> topic.authorizedOperations() != null
+                            && !topic.authorizedOperations().contains(operation))
+                    .forEach(topic -> addMissingPermission(operation + " on topic", topic.name()));
+        }
+    }
+
+    private void requireCreate(String prefix) throws ExecutionException, InterruptedException {
+        requireAuthorized(
+                admin.createTopics(
+                                List.of(new NewTopic(prefix + PROBE_NAME, 1, (short) 1)),
+                                new CreateTopicsOptions().validateOnly(true))
+                        .all(),
+                "CREATE on topic prefix",
+                prefix);
+    }
+
+    private void requireAuthorized(KafkaFuture<?> probe, String permission, String resource)
+            throws ExecutionException, InterruptedException {
+        if (SiteTopics.findError(probe)
+                .filter(AuthorizationException.class::isInstance)
+                .isPresent()) {
+            addMissingPermission(permission, resource);
+        }
+    }
+
+    private void addMissingPermission(String permission, String resource) {
+        resourcesByMissingPermission
+                .computeIfAbsent(permission, unused -> new ArrayList<>())
+                .add(resource);
+    }
+}

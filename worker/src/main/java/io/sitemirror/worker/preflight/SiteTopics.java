@@ -1,0 +1,91 @@
+package io.sitemirror.worker.preflight;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.MirrorConfig;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
+
+/**
+ * The topics that a site's principal can see, with their roles judged by name alone, which needs no running worker.
+ *
+ * @param configs by topic; absent where the principal may not read them
+ */
+public record SiteTopics(MirrorConfig config, String site, List<TopicDescription> topics, Map<String, Config> configs) {
+    public static SiteTopics load(Admin admin, MirrorConfig config, String site)
+            throws ExecutionException, InterruptedException {
+        Set<String> names = admin.listTopics(new ListTopicsOptions().listInternal(true))
+                .names()
+                .get();
+        Map<String, TopicDescription> descriptions = admin.describeTopics(
+                        names, new DescribeTopicsOptions().includeAuthorizedOperations(true))
+                .allTopicNames()
+                .get();
+        Map<String, Config> configs = new HashMap<>();
+        for (Map.Entry<ConfigResource, KafkaFuture<Config>> entry : admin.describeConfigs(names.stream()
+                        .map(name -> new ConfigResource(ConfigResource.Type.TOPIC, name))
+                        .toList())
+                .values()
+                .entrySet()) {
+            if (findError(entry.getValue()).isEmpty()) {
+                configs.put(entry.getKey().name(), entry.getValue().get());
+            }
+        }
+        return new SiteTopics(config, site, List.copyOf(descriptions.values()), configs);
+    }
+
+    /** Waits for {@code result} and returns the broker's error, if any. */
+    static Optional<ApiException> findError(KafkaFuture<?> result) throws ExecutionException, InterruptedException {
+        try {
+            result.get();
+            return Optional.empty();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof ApiException error) {
+                return Optional.of(error);
+            }
+            throw e;
+        }
+    }
+
+    public static List<TopicPartition> listPartitions(List<TopicDescription> topics) {
+        return topics.stream()
+                .flatMap(topic -> topic.partitions().stream()
+                        .map(partition -> new TopicPartition(topic.name(), partition.partition())))
+                .toList();
+    }
+
+    public List<TopicDescription> getCopies(String originSite) {
+        return topics.stream().filter(topic -> hasOrigin(topic, originSite)).toList();
+    }
+
+    List<TopicDescription> getOriginTopics() {
+        return topics.stream()
+                .filter(topic -> !topic.name().startsWith("__")
+                        && config.topics().isIncluded(topic.name())
+                        && config.sites().keySet().stream().noneMatch(name -> hasOrigin(topic, name)))
+                .toList();
+    }
+
+    Optional<String> findConfig(TopicDescription topic, String key) {
+        return Optional.ofNullable(configs.get(topic.name()))
+                .map(topicConfig -> topicConfig.get(key))
+                .map(ConfigEntry::value);
+    }
+
+    private static boolean hasOrigin(TopicDescription topic, String originSite) {
+        return topic.name().startsWith(OriginPartition.getRemoteTopicName(originSite, ""));
+    }
+}
