@@ -2,7 +2,6 @@ package io.sitemirror.worker.kafka.fetch;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -37,7 +36,7 @@ final class FetchedPartition {
         this.data = data;
         this.fetchPosition = fetchPosition;
         try {
-            for (RecordBatch batch : copyRecords(data).batches()) {
+            for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
                 batch.ensureValid();
                 if (batch.lastOffset() >= fetchPosition.offset()) {
                     addBatch(batch, buffers);
@@ -93,15 +92,6 @@ final class FetchedPartition {
                 data.highWatermark());
     }
 
-    /** Copies the partition's bytes, so that a chunk that waits in a queue does not retain the whole response. */
-    @SuppressWarnings("ByteBufferBackingArray") // NetworkClient receives into heap buffers.
-    private static MemoryRecords copyRecords(PartitionData data) {
-        ByteBuffer buffer = ((MemoryRecords) FetchResponse.recordsOrFail(data)).buffer();
-        int start = buffer.arrayOffset() + buffer.position();
-        return MemoryRecords.readableRecords(
-                ByteBuffer.wrap(Arrays.copyOfRange(buffer.array(), start, start + buffer.remaining())));
-    }
-
     private LogPosition getPositionAfter(int batchIndex) {
         LogBatch batch = batches.get(batchIndex);
         return new LogPosition(batch.leaderEpoch(), batch.lastOffset() + 1);
@@ -120,7 +110,14 @@ final class FetchedPartition {
                 default -> omittedBatches.set(batches.size());
             }
         } else {
-            records = () -> new BatchIterator(batch.streamingIterator(buffers), firstOffset);
+            // A copy, so that a batch that waits in a queue retains its own size and not the whole response.
+            byte[] bytes = new byte[batch.sizeInBytes()];
+            batch.writeTo(ByteBuffer.wrap(bytes));
+            records = () -> new BatchIterator(
+                    MemoryRecords.readableRecords(ByteBuffer.wrap(bytes))
+                            .firstBatch()
+                            .streamingIterator(buffers),
+                    firstOffset);
         }
         batches.add(new LogBatch(
                 batch.baseOffset(),

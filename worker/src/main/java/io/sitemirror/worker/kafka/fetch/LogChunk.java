@@ -3,7 +3,7 @@ package io.sitemirror.worker.kafka.fetch;
 import java.util.List;
 
 /**
- * The result of one fetch for one cursor. Its batches and their uncompressed records share one buffer.
+ * The result of one fetch for one cursor. Each batch owns its bytes.
  *
  * @param batches in offset order
  * @param nextPosition where the next chunk starts; it also passes omitted aborted batches

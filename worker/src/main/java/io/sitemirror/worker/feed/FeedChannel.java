@@ -1,0 +1,135 @@
+package io.sitemirror.worker.feed;
+
+import io.netty.buffer.ByteBuf;
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.ReconnectingConnection;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.proto.FeedEvent;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The streams that one origin worker serves. Each new connection subscribes them at their current positions. */
+final class FeedChannel implements ConnectionHandler {
+    private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofSeconds(10);
+    private static final String UNREACHABLE = "origin_worker_unreachable";
+    private static final String UNREADABLE = "origin_partitions_unreadable";
+    private static final String OPEN_TRANSACTION = "origin_transactions_open";
+
+    private final Set<InboundStream> streams = new LinkedHashSet<>();
+    private final String site;
+    private final String subject;
+    private final Scheduler scheduler;
+    private final CreditPool creditPool;
+    private final ProblemRegistry problems;
+    private final ReconnectingConnection connection;
+    private final Cancellable silenceTimer;
+    private @Nullable FeedSession session;
+    private boolean messageReceived;
+
+    FeedChannel(
+            String site,
+            HostPort address,
+            Scheduler scheduler,
+            Transport transport,
+            CreditPool creditPool,
+            ProblemRegistry problems) {
+        this.site = site;
+        this.scheduler = scheduler;
+        this.creditPool = creditPool;
+        this.problems = problems;
+        subject = site + " " + address;
+        connection = new ReconnectingConnection(transport, scheduler, site, () -> address, Service.RECORDS, this);
+        silenceTimer = scheduler.scheduleRepeatedly(SILENCE_CHECK_INTERVAL, this::checkSilence);
+    }
+
+    void addStream(InboundStream stream) {
+        streams.add(stream);
+        if (session != null) {
+            session.addStream(stream);
+        }
+    }
+
+    void removeStream(InboundStream stream) {
+        streams.remove(stream);
+        stream.leaveSession();
+    }
+
+    void close() {
+        endSession();
+        connection.close();
+        silenceTimer.cancel();
+        problems.clear(UNREACHABLE, subject);
+    }
+
+    @Override
+    public void onOpen() {
+        session = new FeedSession(connection, scheduler, creditPool, this::reportOriginProblems);
+        streams.forEach(session::addStream);
+    }
+
+    @Override
+    public void onMessage(ByteBuf message) throws IOException {
+        if (session != null) {
+            session.handleFrame(message);
+        }
+        if (!messageReceived) {
+            messageReceived = true;
+            problems.clear(UNREACHABLE, subject);
+        }
+    }
+
+    @Override
+    public void onClose(Throwable cause) {
+        endSession();
+    }
+
+    private void endSession() {
+        if (session != null) {
+            streams.forEach(InboundStream::leaveSession);
+            session.close();
+            session = null;
+            reportOriginProblems(FeedEvent.Heartbeat.getDefaultInstance());
+        }
+    }
+
+    private void checkSilence() {
+        if (!messageReceived) {
+            Throwable failure = connection.getLastFailure();
+            problems.report(
+                    UNREACHABLE,
+                    subject,
+                    "No records or heartbeats arrive from this worker"
+                            + (failure == null ? "." : ": " + failure.getMessage()),
+                    "Check the link to site " + site + " and that the worker's advertised address is reachable.");
+        }
+        messageReceived = false;
+    }
+
+    private void reportOriginProblems(FeedEvent.Heartbeat heartbeat) {
+        reportPartitionCount(UNREADABLE, heartbeat.getUnreadableStreamCount(), "cannot be read at the origin.");
+        reportPartitionCount(
+                OPEN_TRANSACTION,
+                heartbeat.getOpenTransactionStreamCount(),
+                "have records behind a long open transaction; the copy lag excludes them.");
+    }
+
+    private void reportPartitionCount(String kind, int partitionCount, String condition) {
+        if (partitionCount == 0) {
+            problems.clear(kind, subject);
+        } else {
+            problems.report(
+                    kind,
+                    subject,
+                    partitionCount + " partition(s) " + condition,
+                    "Run `sitemirror status --site " + site + "`, which names each partition and its cause.");
+        }
+    }
+}

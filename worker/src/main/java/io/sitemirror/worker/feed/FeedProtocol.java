@@ -1,0 +1,55 @@
+package io.sitemirror.worker.feed;
+
+import java.util.List;
+
+/** Constants that both ends of the data lane agree on. docs/data-lane.md specifies the format. */
+public final class FeedProtocol {
+    public static final int VERSION = 1;
+
+    /** The credit that a target has for all its connections together, and thus the largest window. */
+    public static final int MAX_WINDOW_BYTES = 80 << 20;
+
+    /** A target reports a stream's released credit once it reaches this size. */
+    public static final int STREAM_CREDIT_STEP = 32 << 10;
+
+    /** The largest credit of one record: a broker's default {@code socket.request.max.bytes}. */
+    public static final int MAX_RECORD_CREDIT = 100 << 20;
+
+    /** An origin adds no record to a block with this much credit. */
+    public static final int FULL_BLOCK_CREDIT = 768 << 10;
+
+    /** Bounds a decoded payload, and the credit of a block. */
+    static final int MAX_PAYLOAD_SIZE = MAX_RECORD_CREDIT + (4 << 20);
+
+    /** The largest decoded size of a frame: one zstd block. */
+    static final int MAX_FRAME_SIZE = 128 << 10;
+
+    /** A payload buffer that has grown beyond this is not reused. */
+    static final int MAX_RETAINED_BUFFER_SIZE = 4 << 20;
+
+    static final int MAX_WINDOW_LOG = 23;
+
+    static final int ENCODING_RAW = 0;
+    static final int ENCODING_ZSTD_START = 1;
+    static final int ENCODING_ZSTD_CONTINUE = 2;
+    static final int FLAG_MORE_FRAMES = 0x80;
+
+    /** The stream ID that introduces an event instead of a block. */
+    static final long EVENT_TAG = 0;
+
+    static final long TAG_END_OF_BLOCK = 0;
+    static final long TAG_LEADER_EPOCH = 1;
+
+    /** A record's tag is this value plus the number of offsets that it skips. */
+    static final long TAG_RECORD = 2;
+
+    // Credit estimates the target's heap: the bytes of keys, values and headers, plus these object sizes.
+    static final int BLOCK_OVERHEAD = 160;
+    static final int RECORD_OVERHEAD = 200;
+    static final int HEADER_OVERHEAD = 80;
+
+    /** Indexed by wire ID, which is Kafka's compression type ID. */
+    static final List<String> CODECS = List.of("none", "gzip", "snappy", "lz4", "zstd");
+
+    private FeedProtocol() {}
+}

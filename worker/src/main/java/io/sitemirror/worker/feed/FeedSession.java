@@ -1,0 +1,169 @@
+package io.sitemirror.worker.feed;
+
+import io.netty.buffer.ByteBuf;
+import io.sitemirror.worker.link.Connection;
+import io.sitemirror.worker.proto.FeedEvent;
+import io.sitemirror.worker.proto.FeedRequest;
+import io.sitemirror.worker.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The target's state for one connection: stream IDs, the decoder, the credit window and the next request.
+ *
+ * <p>Stream IDs are never reused, so a block that was in flight when its stream left is discarded.
+ */
+final class FeedSession implements PayloadReader.Handler {
+    /** Keeps a request below the transport's message limit even with 249-character topic names. */
+    private static final int MAX_SUBSCRIPTIONS_PER_REQUEST = 4096;
+
+    private final Long2ObjectMap<InboundStream> streamsById = new Long2ObjectOpenHashMap<>();
+    private final FrameDecoder decoder = new FrameDecoder();
+    private final PayloadReader reader = new PayloadReader();
+    private final FeedRequest.Builder request = FeedRequest.newBuilder();
+    private final Connection connection;
+    private final Scheduler scheduler;
+    private final Consumer<FeedEvent.Heartbeat> onHeartbeat;
+    private final CreditPool.Window window;
+    private final long openedNanos;
+    private long caughtUpNanos = Long.MIN_VALUE;
+    private long lastStreamId;
+    private long lastSubscribedStreamId;
+    private boolean requestScheduled;
+    private boolean closed;
+
+    FeedSession(
+            Connection connection,
+            Scheduler scheduler,
+            CreditPool creditPool,
+            Consumer<FeedEvent.Heartbeat> onHeartbeat) {
+        this.connection = connection;
+        this.scheduler = scheduler;
+        this.onHeartbeat = onHeartbeat;
+        openedNanos = scheduler.getNanoTime();
+        window = creditPool.openWindow(this::scheduleRequest);
+    }
+
+    /** Returns the caught-up time of the current streams. */
+    long getCaughtUpNanos() {
+        return caughtUpNanos;
+    }
+
+    void addStream(InboundStream stream) {
+        streamsById.put(++lastStreamId, stream);
+        stream.joinSession(this, lastStreamId);
+        scheduleRequest();
+    }
+
+    /** Cancels a stream and returns {@code heldCredit} to the window. */
+    void removeStream(long streamId, long heldCredit) {
+        streamsById.remove(streamId);
+        window.releaseCredit(heldCredit);
+        request.addCancelledStreamIds(streamId);
+        scheduleRequest();
+    }
+
+    CreditPool.Window getWindow() {
+        return window;
+    }
+
+    void reportStreamCredit(long streamId, long releasedBytes) {
+        request.addStreamCredits(
+                FeedRequest.StreamCredit.newBuilder().setStreamId(streamId).setReleasedBytes(releasedBytes));
+        scheduleRequest();
+    }
+
+    void handleFrame(ByteBuf frame) throws IOException {
+        ByteBuffer payload = decoder.decodeFrame(frame);
+        if (payload != null) {
+            reader.readPayload(payload, this);
+        }
+    }
+
+    @Override
+    public void onBlock(PayloadReader.Block block) throws ProtocolException {
+        window.consumeCredit(block.credit());
+        InboundStream stream = streamsById.get(block.streamId());
+        if (stream == null) {
+            window.releaseCredit(block.credit());
+        } else {
+            stream.handleBlock(block);
+        }
+    }
+
+    @Override
+    public void onEvent(FeedEvent event) throws ProtocolException {
+        InboundStream stream = streamsById.get(event.getStreamId());
+        if (event.hasHeartbeat()) {
+            handleHeartbeat(event.getHeartbeat());
+        } else if (stream != null) {
+            stream.handleEvent(event);
+        }
+    }
+
+    void close() {
+        closed = true;
+        window.close();
+        decoder.close();
+    }
+
+    private void handleHeartbeat(FeedEvent.Heartbeat heartbeat) {
+        for (long streamId : heartbeat.getToggledStreamIdsList()) {
+            InboundStream stream = streamsById.get(streamId);
+            if (stream != null) {
+                stream.toggleCurrent();
+            }
+        }
+        heartbeat.getCaughtUpMicrosByStreamIdMap().forEach((streamId, micros) -> {
+            InboundStream stream = streamsById.get(streamId.longValue());
+            if (stream != null) {
+                stream.advanceCaughtUpTime(toSchedulerNanos(micros));
+            }
+        });
+        caughtUpNanos = toSchedulerNanos(heartbeat.getCaughtUpMicros());
+        onHeartbeat.accept(heartbeat);
+    }
+
+    private long toSchedulerNanos(long clockMicros) {
+        return openedNanos + TimeUnit.MICROSECONDS.toNanos(Math.min(clockMicros, getClockMicros()));
+    }
+
+    private long getClockMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(scheduler.getNanoTime() - openedNanos);
+    }
+
+    private void scheduleRequest() {
+        if (!requestScheduled) {
+            requestScheduled = true;
+            scheduler.execute(this::sendRequest);
+        }
+    }
+
+    private void sendRequest() {
+        requestScheduled = false;
+        if (closed) {
+            return;
+        }
+        while (lastSubscribedStreamId < lastStreamId
+                && request.getSubscriptionsCount() < MAX_SUBSCRIPTIONS_PER_REQUEST) {
+            InboundStream stream = streamsById.get(++lastSubscribedStreamId);
+            if (stream != null) {
+                request.addSubscriptions(stream.createSubscribe());
+            }
+        }
+        request.setVersion(FeedProtocol.VERSION)
+                .setClockMicros(getClockMicros())
+                .setWindowBytes(window.getSize())
+                .setReleasedBytes(window.reportReleasedBytes());
+        connection.send(request.build());
+        request.clear();
+        if (lastSubscribedStreamId < lastStreamId) {
+            scheduleRequest();
+        }
+    }
+}

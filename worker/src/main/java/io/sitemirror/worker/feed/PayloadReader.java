@@ -1,0 +1,122 @@
+package io.sitemirror.worker.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.CodedInputStream;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.proto.FeedEvent;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the payloads of one connection. Every allocation is first charged to the block's bounded credit. Records own
+ * their bytes, so a blocked partition retains nothing of the others.
+ */
+final class PayloadReader {
+    private static final Header[] NO_HEADERS = {};
+    private static final int MAX_EVENT_SIZE = 4 << 20;
+
+    record Block(
+            long streamId,
+            LogPosition start,
+            String codec,
+            List<OriginRecord> records,
+            LogPosition next,
+            long endOffset,
+            int credit) {}
+
+    interface Handler {
+        void onBlock(Block block) throws IOException;
+
+        void onEvent(FeedEvent event) throws IOException;
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // Header requires an array.
+    private record DecodedHeader(String key, byte @Nullable [] value) implements Header {}
+
+    private long previousTimestamp;
+    private int blockCredit;
+
+    void readPayload(ByteBuffer payload, Handler handler) throws IOException {
+        CodedInputStream input = CodedInputStream.newInstance(payload);
+        while (!input.isAtEnd()) {
+            long streamId = input.readUInt64();
+            if (streamId == FeedProtocol.EVENT_TAG) {
+                int size = (int) checkRange("event size", input.readUInt64(), MAX_EVENT_SIZE);
+                handler.onEvent(FeedEvent.parseFrom(input.readRawBytes(size)));
+            } else {
+                handler.onBlock(readBlock(streamId, input));
+            }
+        }
+    }
+
+    private Block readBlock(long streamId, CodedInputStream input) throws IOException {
+        blockCredit = FeedProtocol.BLOCK_OVERHEAD;
+        long nextOffset = skipOffsets(0, input.readUInt64());
+        int leaderEpoch = input.readSInt32();
+        LogPosition start = new LogPosition(leaderEpoch, nextOffset);
+        String codec =
+                FeedProtocol.CODECS.get((int) checkRange("codec", input.readUInt64(), FeedProtocol.CODECS.size() - 1));
+        List<OriginRecord> records = new ArrayList<>(1);
+        for (long tag = input.readUInt64(); tag != FeedProtocol.TAG_END_OF_BLOCK; tag = input.readUInt64()) {
+            if (tag == FeedProtocol.TAG_LEADER_EPOCH) {
+                leaderEpoch = input.readSInt32();
+            } else {
+                long offset = skipOffsets(nextOffset, tag - FeedProtocol.TAG_RECORD);
+                records.add(readRecord(offset, leaderEpoch, input));
+                nextOffset = skipOffsets(offset, 1);
+            }
+        }
+        nextOffset = skipOffsets(nextOffset, input.readUInt64());
+        LogPosition next = new LogPosition((int) (leaderEpoch + input.readSInt64()), nextOffset);
+        return new Block(streamId, start, codec, records, next, nextOffset + input.readSInt64(), blockCredit);
+    }
+
+    private OriginRecord readRecord(long offset, int leaderEpoch, CodedInputStream input) throws IOException {
+        chargeCredit(FeedProtocol.RECORD_OVERHEAD);
+        previousTimestamp += input.readSInt64();
+        byte[] key = readNullableBytes(input);
+        byte[] value = readNullableBytes(input);
+        long headerCount = checkRange("header count", input.readUInt64(), Integer.MAX_VALUE);
+        chargeCredit(headerCount * FeedProtocol.HEADER_OVERHEAD);
+        Header[] headers = headerCount == 0 ? NO_HEADERS : new Header[(int) headerCount];
+        for (int index = 0; index < headers.length; index++) {
+            String headerKey = new String(input.readRawBytes(chargeCredit(input.readUInt64())), UTF_8);
+            headers[index] = new DecodedHeader(headerKey, readNullableBytes(input));
+        }
+        return new OriginRecord(
+                offset,
+                leaderEpoch,
+                previousTimestamp,
+                key == null ? null : ByteBuffer.wrap(key),
+                value == null ? null : ByteBuffer.wrap(value),
+                headers);
+    }
+
+    private byte @Nullable [] readNullableBytes(CodedInputStream input) throws IOException {
+        long sizePlusOne = input.readUInt64();
+        return sizePlusOne == 0 ? null : input.readRawBytes(chargeCredit(sizePlusOne - 1));
+    }
+
+    /** Adds {@code size} to the block's credit and returns it. */
+    private int chargeCredit(long size) throws ProtocolException {
+        blockCredit += (int) checkRange("field size", size, FeedProtocol.MAX_PAYLOAD_SIZE - blockCredit);
+        return (int) size;
+    }
+
+    private static long skipOffsets(long offset, long count) throws ProtocolException {
+        return offset + checkRange("offset delta", count, Long.MAX_VALUE - offset);
+    }
+
+    static long checkRange(String name, long value, long maximum) throws ProtocolException {
+        if (value < 0 || value > maximum) {
+            throw new ProtocolException("The " + name + " is " + value + ", expected 0 to " + maximum);
+        }
+        return value;
+    }
+}

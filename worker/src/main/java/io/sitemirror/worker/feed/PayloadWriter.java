@@ -1,0 +1,134 @@
+package io.sitemirror.worker.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.CodedOutputStream;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.proto.FeedEvent;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/** Serializes the blocks and events of one connection. {@link PayloadReader} is its inverse. */
+public final class PayloadWriter {
+    private ByteBuf buffer = Unpooled.buffer();
+    private long previousTimestamp;
+    private long nextOffset;
+    private int leaderEpoch;
+    private int blockCredit;
+
+    /** Returns the serialized bytes that have not been read yet. */
+    public ByteBuf getPayload() {
+        return buffer;
+    }
+
+    /** Discards the previous payload. */
+    public void beginPayload() {
+        buffer = buffer.capacity() > FeedProtocol.MAX_RETAINED_BUFFER_SIZE ? Unpooled.buffer() : buffer.clear();
+    }
+
+    public void writeEvent(FeedEvent event) {
+        writeUnsigned(FeedProtocol.EVENT_TAG);
+        writeUnsigned(event.getSerializedSize());
+        buffer.writeBytes(event.toByteArray());
+    }
+
+    public void beginBlock(long streamId, LogPosition start, String codec) {
+        nextOffset = start.offset();
+        leaderEpoch = start.leaderEpoch();
+        blockCredit = FeedProtocol.BLOCK_OVERHEAD;
+        writeUnsigned(streamId);
+        writeUnsigned(nextOffset);
+        writeSigned(leaderEpoch);
+        writeUnsigned(FeedProtocol.CODECS.indexOf(codec));
+    }
+
+    public boolean isBlockFull() {
+        return blockCredit >= FeedProtocol.FULL_BLOCK_CREDIT;
+    }
+
+    /**
+     * Adds {@code record} to the current block.
+     *
+     * @throws RecordTooLargeException without writing anything, above {@link FeedProtocol#MAX_RECORD_CREDIT}
+     */
+    public void writeRecord(LogRecord record, int recordLeaderEpoch) {
+        int recordStart = buffer.writerIndex();
+        long credit = (long) FeedProtocol.RECORD_OVERHEAD + getSize(record.key()) + getSize(record.value());
+        checkRecordCredit(record, credit, recordStart);
+        if (recordLeaderEpoch != leaderEpoch) {
+            writeUnsigned(FeedProtocol.TAG_LEADER_EPOCH);
+            writeSigned(recordLeaderEpoch);
+        }
+        writeUnsigned(FeedProtocol.TAG_RECORD + record.offset() - nextOffset);
+        writeSigned(record.timestamp() - previousTimestamp);
+        writeNullableBytes(record.key());
+        writeNullableBytes(record.value());
+        writeUnsigned(record.headers().length);
+        for (Header header : record.headers()) {
+            byte[] key = header.key().getBytes(UTF_8);
+            ByteBuffer value = header.value() == null ? null : ByteBuffer.wrap(header.value());
+            credit += (long) FeedProtocol.HEADER_OVERHEAD + key.length + getSize(value);
+            checkRecordCredit(record, credit, recordStart);
+            writeUnsigned(key.length);
+            buffer.writeBytes(key);
+            writeNullableBytes(value);
+        }
+        leaderEpoch = recordLeaderEpoch;
+        previousTimestamp = record.timestamp();
+        nextOffset = record.offset() + 1;
+        blockCredit += (int) credit;
+    }
+
+    /** Returns the position after the current block's last record, or its start if it has none. */
+    public LogPosition getBlockPosition() {
+        return new LogPosition(leaderEpoch, nextOffset);
+    }
+
+    /** Ends the current block at {@code next} and returns its credit. */
+    public int endBlock(LogPosition next, long endOffset) {
+        writeUnsigned(FeedProtocol.TAG_END_OF_BLOCK);
+        writeUnsigned(next.offset() - nextOffset);
+        writeSigned((long) next.leaderEpoch() - leaderEpoch);
+        writeSigned(endOffset - next.offset());
+        return blockCredit;
+    }
+
+    private static int getSize(@Nullable ByteBuffer bytes) {
+        return bytes == null ? 0 : bytes.remaining();
+    }
+
+    private void checkRecordCredit(LogRecord record, long credit, int recordStart) {
+        if (credit > FeedProtocol.MAX_RECORD_CREDIT) {
+            buffer.writerIndex(recordStart);
+            throw new RecordTooLargeException("The record at offset " + record.offset() + " has at least " + credit
+                    + " bytes, above the limit of " + FeedProtocol.MAX_RECORD_CREDIT);
+        }
+    }
+
+    private void writeNullableBytes(@Nullable ByteBuffer bytes) {
+        if (bytes == null) {
+            writeUnsigned(0);
+        } else {
+            writeUnsigned(bytes.remaining() + 1L);
+            buffer.writeBytes(bytes.duplicate());
+        }
+    }
+
+    private void writeSigned(long value) {
+        writeUnsigned(CodedOutputStream.encodeZigZag64(value));
+    }
+
+    private void writeUnsigned(long value) {
+        long remainingBits = value;
+        while ((remainingBits & ~0x7FL) != 0) {
+            buffer.writeByte((int) remainingBits | 0x80);
+            remainingBits >>>= 7;
+        }
+        buffer.writeByte((int) remainingBits);
+    }
+}

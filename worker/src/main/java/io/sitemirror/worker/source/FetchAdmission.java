@@ -1,0 +1,110 @@
+package io.sitemirror.worker.source;
+
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Decides which streams of one connection may fetch, so that the fetched but unsent bytes stay bounded.
+ *
+ * <p>New and lagging streams wait for one fetch at a time, by priority, while the buffered and reserved bytes are below
+ * the target. A stream at the end of its log keeps fetching without admission. If a burst on such streams reaches the
+ * limit, all of them have to wait again.
+ */
+final class FetchAdmission {
+    static final long MAX_BUFFERED_BYTES = 16 << 20;
+
+    private static final long TARGET_BUFFERED_BYTES = 4 << 20;
+    private static final long MIN_RESERVATION_BYTES = 4 << 10;
+    private static final int SMOOTHING_SAMPLE_COUNT = 16;
+
+    /** A stream whose leader is unavailable keeps fetching after this time, but no longer delays others. */
+    private static final Duration RESERVATION_TIMEOUT = Duration.ofMillis(50);
+
+    private final FairQueue<OutboundStream> waitingStreams = new FairQueue<>();
+    private final Set<OutboundStream> fetchingStreams = new LinkedHashSet<>();
+    private final Scheduler scheduler;
+    private Set<OutboundStream> newReservations = new LinkedHashSet<>();
+    private Set<OutboundStream> oldReservations = new LinkedHashSet<>();
+    private long bufferedBytes;
+    private long averageFetchBytes = 128 << 10;
+    private boolean admissionScheduled;
+    private boolean expiryScheduled;
+
+    FetchAdmission(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Queues a paused stream; it is resumed when admitted. */
+    void requestFetch(OutboundStream stream) {
+        waitingStreams.add(stream, stream.getPriority());
+        scheduleAdmission();
+    }
+
+    /** Removes a stream that was paused or closed. */
+    void removeStream(OutboundStream stream) {
+        waitingStreams.remove(stream);
+        fetchingStreams.remove(stream);
+        endReservation(stream);
+        scheduleAdmission();
+    }
+
+    /** Accounts for a chunk of {@code size} bytes that {@code stream} has buffered. */
+    void onFetched(OutboundStream stream, long size) {
+        if (endReservation(stream)) {
+            averageFetchBytes += (size - averageFetchBytes) / SMOOTHING_SAMPLE_COUNT;
+            scheduleAdmission();
+        }
+        bufferedBytes += size;
+        if (bufferedBytes >= MAX_BUFFERED_BYTES) {
+            List.copyOf(fetchingStreams).forEach(OutboundStream::pauseFetching);
+        }
+    }
+
+    void releaseBuffer(long size) {
+        bufferedBytes -= size;
+        scheduleAdmission();
+    }
+
+    private boolean endReservation(OutboundStream stream) {
+        return newReservations.remove(stream) || oldReservations.remove(stream);
+    }
+
+    private boolean canAdmit() {
+        long reservationCount = (long) newReservations.size() + oldReservations.size();
+        return !waitingStreams.isEmpty()
+                && bufferedBytes + reservationCount * Math.max(averageFetchBytes, MIN_RESERVATION_BYTES)
+                        < TARGET_BUFFERED_BYTES;
+    }
+
+    /** Admits in a later task, so that priorities apply among all streams that the current one queues. */
+    private void scheduleAdmission() {
+        if (!admissionScheduled && canAdmit()) {
+            admissionScheduled = true;
+            scheduler.execute(this::admitStreams);
+        }
+    }
+
+    private void admitStreams() {
+        admissionScheduled = false;
+        while (canAdmit()) {
+            OutboundStream stream = waitingStreams.takeNext();
+            fetchingStreams.add(stream);
+            newReservations.add(stream);
+            stream.resumeFetching();
+        }
+        if (!expiryScheduled && !(newReservations.isEmpty() && oldReservations.isEmpty())) {
+            expiryScheduled = true;
+            scheduler.schedule(RESERVATION_TIMEOUT, this::expireReservations);
+        }
+    }
+
+    private void expireReservations() {
+        expiryScheduled = false;
+        oldReservations = newReservations;
+        newReservations = new LinkedHashSet<>();
+        admitStreams();
+    }
+}

@@ -1,0 +1,140 @@
+package io.sitemirror.worker.source;
+
+import io.netty.buffer.ByteBuf;
+import io.sitemirror.worker.feed.FeedProtocol;
+import io.sitemirror.worker.feed.FrameEncoder;
+import io.sitemirror.worker.feed.PayloadWriter;
+import io.sitemirror.worker.link.Connection;
+import io.sitemirror.worker.proto.FeedEvent;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the buffered data of one connection's streams, one block per turn, while the link and the window allow. */
+final class FrameSender {
+    private static final int FULL_PAYLOAD_SIZE = 256 << 10;
+
+    /** After this time or frame count the sender yields, so that a backlog does not delay other connections. */
+    private static final Duration TIME_SLICE = Duration.ofMillis(1);
+
+    private static final int MAX_FRAMES_PER_SLICE = 16;
+
+    private final FairQueue<OutboundStream> readyStreams = new FairQueue<>();
+    private final PayloadWriter writer = new PayloadWriter();
+    private final FrameEncoder encoder = new FrameEncoder();
+    private final Scheduler scheduler;
+    private final Connection connection;
+    private final Supplier<FeedEvent> heartbeatFactory;
+    private final CompressionPolicy compression;
+    private @Nullable Cancellable sendTimer;
+    private boolean heartbeatDue;
+    private int payloadLevel;
+    private long windowBytes;
+    private long sentCredit;
+    private long releasedCredit;
+
+    FrameSender(Scheduler scheduler, Connection connection, Supplier<FeedEvent> heartbeatFactory) {
+        this.scheduler = scheduler;
+        this.connection = connection;
+        this.heartbeatFactory = heartbeatFactory;
+        compression = new CompressionPolicy(scheduler.getNanoTime());
+    }
+
+    /** Returns the unused part of the window, which is negative after a block larger than that part. */
+    long getAvailableCredit() {
+        return windowBytes - (sentCredit - releasedCredit);
+    }
+
+    void updateWindow(long newWindowBytes, long newReleasedCredit) throws ProtocolException {
+        if (newWindowBytes < 0 || newWindowBytes > FeedProtocol.MAX_WINDOW_BYTES) {
+            throw new ProtocolException(
+                    "window_bytes is " + newWindowBytes + ", expected 0 to " + FeedProtocol.MAX_WINDOW_BYTES);
+        }
+        if (newReleasedCredit < releasedCredit || newReleasedCredit > sentCredit) {
+            throw new ProtocolException(
+                    "released_bytes is " + newReleasedCredit + ", expected " + releasedCredit + " to " + sentCredit);
+        }
+        windowBytes = newWindowBytes;
+        releasedCredit = newReleasedCredit;
+        scheduleSend();
+    }
+
+    void addReadyStream(OutboundStream stream) {
+        readyStreams.add(stream, stream.getPriority());
+        scheduleSend();
+    }
+
+    void removeStream(OutboundStream stream) {
+        readyStreams.remove(stream);
+    }
+
+    void requestHeartbeat() {
+        heartbeatDue = true;
+        scheduleSend();
+    }
+
+    void scheduleSend() {
+        if (sendTimer == null && hasOutput()) {
+            // A timer, unlike a task, lets the event loop poll its broker connections between two slices.
+            sendTimer = scheduler.schedule(Duration.ZERO, this::sendFrames);
+        }
+    }
+
+    void close() {
+        if (sendTimer != null) {
+            sendTimer.cancel();
+        }
+        encoder.close();
+    }
+
+    private boolean hasOutput() {
+        return writer.getPayload().isReadable() || heartbeatDue || canWriteBlock();
+    }
+
+    private boolean canWriteBlock() {
+        return !readyStreams.isEmpty() && getAvailableCredit() > 0;
+    }
+
+    private void sendFrames() {
+        long nowNanos = scheduler.getNanoTime();
+        long deadlineNanos = nowNanos + TIME_SLICE.toNanos();
+        compression.setLinkBlocked(false, nowNanos);
+        for (int frameCount = 0;
+                frameCount < MAX_FRAMES_PER_SLICE && nowNanos < deadlineNanos && hasOutput() && connection.isWritable();
+                frameCount++) {
+            if (!writer.getPayload().isReadable()) {
+                writePayload();
+            }
+            ByteBuf frame = encoder.encodeFrame(writer.getPayload(), payloadLevel);
+            compression.addEncodedBytes(frame.readableBytes());
+            connection.send(frame);
+            nowNanos = scheduler.getNanoTime();
+        }
+        sendTimer = null;
+        if (connection.isWritable()) {
+            scheduleSend();
+        } else {
+            compression.setLinkBlocked(hasOutput(), nowNanos);
+        }
+    }
+
+    private void writePayload() {
+        writer.beginPayload();
+        compression.beginPayload();
+        ByteBuf payload = writer.getPayload();
+        while (canWriteBlock() && payload.readableBytes() < FULL_PAYLOAD_SIZE) {
+            OutboundStream stream = readyStreams.takeNext();
+            int previousSize = payload.readableBytes();
+            sentCredit += stream.writeNext(writer);
+            compression.addBlock(stream.getTopic(), payload.readableBytes() - previousSize);
+        }
+        if (heartbeatDue) {
+            heartbeatDue = false;
+            writer.writeEvent(heartbeatFactory.get());
+        }
+        payloadLevel = compression.selectLevel();
+    }
+}

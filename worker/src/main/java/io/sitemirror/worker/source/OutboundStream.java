@@ -1,0 +1,269 @@
+package io.sitemirror.worker.source;
+
+import io.sitemirror.worker.feed.FeedProtocol;
+import io.sitemirror.worker.feed.PayloadWriter;
+import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.proto.FeedEvent;
+import io.sitemirror.worker.proto.FeedPosition;
+import io.sitemirror.worker.proto.FeedRequest;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One subscription at the origin: a {@code READ_COMMITTED} cursor, its buffer and its credit.
+ *
+ * <p>A stream may fetch while its unreleased and buffered bytes are below twice the connection's available credit. One
+ * stream can thus use two thirds of the window, and a blocked one leaves the rest to the others. Whatever was fetched is
+ * sent, subject only to the connection's window.
+ */
+final class OutboundStream implements LogListener {
+    /** Above the credit that a target may leave unreported. */
+    private static final long MIN_STREAM_WINDOW_BYTES = 2L * FeedProtocol.STREAM_CREDIT_STEP;
+
+    private static final long MAX_BUFFERED_BYTES = 2 << 20;
+    private static final Duration INVALID_BATCH_BACKOFF = Duration.ofSeconds(10);
+
+    private enum State {
+        /** The catalog does not export the partition with the requested topic ID. */
+        NOT_EXPORTED,
+        /** The start offset is being looked up, or a retry is scheduled. */
+        OPENING,
+        WAITING_FOR_CREDIT,
+        WAITING_FOR_ADMISSION,
+        FETCHING
+    }
+
+    private final SourceContext context;
+    private final long id;
+    private final TopicIdPartition partition;
+    private final FetchAdmission admission;
+    private final FrameSender sender;
+    private final StreamBuffer buffer;
+    private final StreamHealth health;
+    private State state = State.NOT_EXPORTED;
+    private @Nullable Long unresolvedTimestampMs;
+    private @Nullable LogCursor cursor;
+    private Cancellable pendingOpen = () -> {};
+    private long unreleasedCredit;
+    private int priority;
+
+    OutboundStream(
+            SourceContext context,
+            String targetSite,
+            FeedRequest.Subscribe subscribe,
+            FetchAdmission admission,
+            FrameSender sender) {
+        this.context = context;
+        this.admission = admission;
+        this.sender = sender;
+        id = subscribe.getStreamId();
+        partition = new TopicIdPartition(
+                TopicIds.fromProto(subscribe.getTopicId()),
+                subscribe.getPartition(),
+                subscribe.getTopic().intern());
+        unresolvedTimestampMs = subscribe.hasPosition() ? null : subscribe.getTimestampMs();
+        FeedPosition start = subscribe.getPosition();
+        buffer = new StreamBuffer(id, new LogPosition(start.getLeaderEpoch(), start.getOffset()), this::onInvalidBatch);
+        health = new StreamHealth(context.problems(), partition.topicPartition() + " to " + targetSite);
+    }
+
+    long getId() {
+        return id;
+    }
+
+    String getTopic() {
+        return partition.topic();
+    }
+
+    StreamHealth getHealth() {
+        return health;
+    }
+
+    int getPriority() {
+        return priority;
+    }
+
+    void setPriority(int newPriority) {
+        priority = newPriority;
+    }
+
+    /** Returns the latest time at which everything readable had been written to the connection. */
+    long getCaughtUpNanos() {
+        return cursor != null && buffer.isEmpty() ? cursor.getCaughtUpNanos() : buffer.getCaughtUpNanos();
+    }
+
+    void applyCatalog(TopicCatalog catalog) {
+        OriginTopic topic = catalog.exportedTopics().get(partition.topic());
+        if (topic == null
+                || !topic.topicId().equals(partition.topicId())
+                || partition.partition() >= topic.partitionCount()) {
+            stopReading();
+        } else if (state == State.NOT_EXPORTED) {
+            state = State.OPENING;
+            if (unresolvedTimestampMs == null) {
+                openCursor();
+            } else {
+                resolveStart(unresolvedTimestampMs);
+            }
+        }
+    }
+
+    void releaseCredit(long credit) {
+        unreleasedCredit -= credit;
+        requestFetchIfAllowed();
+    }
+
+    /** Writes the next block or event, and returns the credit consumed. */
+    int writeNext(PayloadWriter writer) {
+        long previousSize = buffer.getSize();
+        int credit = buffer.writeNext(writer);
+        unreleasedCredit += credit;
+        admission.releaseBuffer(previousSize - buffer.getSize());
+        if (!buffer.isEmpty()) {
+            sender.addReadyStream(this);
+        }
+        requestFetchIfAllowed();
+        return credit;
+    }
+
+    void resumeFetching() {
+        if (cursor != null) {
+            state = State.FETCHING;
+            cursor.resume();
+        }
+    }
+
+    void pauseFetching() {
+        if (cursor != null) {
+            state = State.WAITING_FOR_CREDIT;
+            cursor.pause();
+            admission.removeStream(this);
+            requestFetchIfAllowed();
+        }
+    }
+
+    void close() {
+        stopReading();
+        sender.removeStream(this);
+        admission.releaseBuffer(buffer.getSize());
+        buffer.clear();
+    }
+
+    @Override
+    public void onChunk(LogChunk chunk) {
+        health.clearError();
+        health.onChunk(chunk, context.scheduler());
+        long size = 0;
+        if (cursor != null
+                && chunk.nextPosition().offset() != buffer.getEndPosition().offset()) {
+            size = buffer.addChunk(chunk, cursor.getCaughtUpNanos());
+            sender.addReadyStream(this);
+        }
+        admission.onFetched(this, size);
+        if (chunk.nextPosition().offset() < chunk.lastStableOffset() || !hasCredit()) {
+            pauseFetching();
+        }
+    }
+
+    @Override
+    public void onRecordsDeleted(long firstLostOffset, long logStartOffset) {
+        LogPosition logStart = LogPosition.ofOffset(logStartOffset);
+        sendEvent(FeedEvent.newBuilder().setRecordsLost(toProto(logStart)), logStart);
+    }
+
+    @Override
+    public void onTruncation(long previousOffset, LogPosition divergence) {
+        sendEvent(FeedEvent.newBuilder().setDiverged(toProto(divergence)), divergence);
+    }
+
+    @Override
+    public void onError(KafkaException error) {
+        health.reportError(error);
+    }
+
+    private static FeedPosition.Builder toProto(LogPosition position) {
+        return FeedPosition.newBuilder().setLeaderEpoch(position.leaderEpoch()).setOffset(position.offset());
+    }
+
+    private boolean hasCredit() {
+        return buffer.getSize() < MAX_BUFFERED_BYTES
+                && unreleasedCredit + buffer.getSize()
+                        < Math.max(MIN_STREAM_WINDOW_BYTES, 2 * sender.getAvailableCredit());
+    }
+
+    private void requestFetchIfAllowed() {
+        if (state == State.WAITING_FOR_CREDIT && hasCredit()) {
+            state = State.WAITING_FOR_ADMISSION;
+            admission.requestFetch(this);
+        }
+    }
+
+    private void sendEvent(FeedEvent.Builder event, LogPosition nextPosition) {
+        buffer.addEvent(event, nextPosition);
+        sender.addReadyStream(this);
+    }
+
+    private void resolveStart(long timestampMs) {
+        if (timestampMs < 0) {
+            lookUpOffset(timestampMs, this::startAtOffset);
+        } else {
+            // The end is looked up first: a matching record appended between the two lookups is then not skipped.
+            lookUpOffset(
+                    LogReader.LATEST_TIMESTAMP,
+                    endOffset -> lookUpOffset(timestampMs, offset -> startAtOffset(offset < 0 ? endOffset : offset)));
+        }
+    }
+
+    private void lookUpOffset(long timestampMs, Consumer<Long> onResult) {
+        pendingOpen = context.reader()
+                .listOffset(
+                        partition.topicPartition(),
+                        timestampMs,
+                        IsolationLevel.READ_COMMITTED,
+                        onResult,
+                        this::onError);
+    }
+
+    private void startAtOffset(long offset) {
+        unresolvedTimestampMs = null;
+        LogPosition start = LogPosition.ofOffset(offset);
+        sendEvent(FeedEvent.newBuilder().setStarted(toProto(start)), start);
+        openCursor();
+    }
+
+    private void openCursor() {
+        cursor = context.reader().openCursor(partition, buffer.getEndPosition(), IsolationLevel.READ_COMMITTED, this);
+        pauseFetching();
+    }
+
+    private void onInvalidBatch(KafkaException error) {
+        stopReading();
+        health.reportError(error);
+        state = State.OPENING;
+        pendingOpen = context.scheduler().schedule(INVALID_BATCH_BACKOFF, this::openCursor);
+    }
+
+    private void stopReading() {
+        state = State.NOT_EXPORTED;
+        pendingOpen.cancel();
+        if (cursor != null) {
+            cursor.cancel();
+            cursor = null;
+        }
+        admission.removeStream(this);
+        health.clearError();
+        health.clearTransaction();
+    }
+}

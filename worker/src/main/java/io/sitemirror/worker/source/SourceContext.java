@@ -1,0 +1,21 @@
+package io.sitemirror.worker.source;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.TopicCatalog;
+
+/**
+ * The dependencies of a {@link SourceServer}.
+ *
+ * @param reader confined to {@code scheduler}
+ */
+public record SourceContext(
+        String site,
+        Scheduler scheduler,
+        LogReader reader,
+        ObservableValue<MirrorConfig> config,
+        ObservableValue<TopicCatalog> catalog,
+        ProblemRegistry problems) {}

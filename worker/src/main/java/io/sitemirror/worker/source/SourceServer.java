@@ -1,0 +1,94 @@
+package io.sitemirror.worker.source;
+
+import io.netty.buffer.ByteBuf;
+import io.sitemirror.worker.feed.FeedProtocol;
+import io.sitemirror.worker.link.Connection;
+import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.proto.FeedRequest;
+import io.sitemirror.worker.runtime.Cancellable;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Accepts data-lane connections from other sites. It serves any exported partition, whoever owns its shard. */
+public final class SourceServer implements AutoCloseable {
+    private final Map<Connection, SourceSession> sessions = new LinkedHashMap<>();
+    private final SourceContext context;
+    private final List<Cancellable> subscriptions;
+    private boolean closed;
+
+    private SourceServer(SourceContext context) {
+        this.context = context;
+        subscriptions = List.of(
+                context.catalog().subscribe(context.scheduler(), catalog -> refreshTopics()),
+                context.config().subscribe(context.scheduler(), config -> refreshTopics()));
+    }
+
+    /** Starts serving. Any thread may call this method. */
+    public static SourceServer start(SourceContext context, Transport transport) {
+        SourceServer server = new SourceServer(context);
+        transport.listen(Service.RECORDS, context.scheduler(), connection -> server.new Handler(connection));
+        return server;
+    }
+
+    /** Closes all connections in a task on the scheduler. Any thread may call this method. */
+    @Override
+    public void close() {
+        subscriptions.forEach(Cancellable::cancel);
+        context.scheduler().execute(() -> {
+            closed = true;
+            sessions.values().forEach(SourceSession::close);
+            sessions.keySet().forEach(Connection::close);
+            sessions.clear();
+        });
+    }
+
+    private void refreshTopics() {
+        sessions.values().forEach(SourceSession::refreshTopics);
+    }
+
+    private final class Handler implements ConnectionHandler {
+        private final Connection connection;
+
+        Handler(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onMessage(ByteBuf message) throws IOException {
+            if (closed) {
+                throw new IOException("The worker is stopping");
+            }
+            if (connection.getPeerSite().equals(context.site())) {
+                throw new ProtocolException("Site " + context.site() + " does not serve records to its own workers");
+            }
+            FeedRequest request = FeedRequest.parseFrom(message.nioBuffer());
+            if (request.getVersion() != FeedProtocol.VERSION) {
+                throw new ProtocolException(
+                        "The data lane version is " + request.getVersion() + ", expected " + FeedProtocol.VERSION);
+            }
+            sessions.computeIfAbsent(connection, key -> new SourceSession(context, key))
+                    .handleRequest(request);
+        }
+
+        @Override
+        public void onWritable() {
+            SourceSession session = sessions.get(connection);
+            if (session != null) {
+                session.onWritable();
+            }
+        }
+
+        @Override
+        public void onClose(Throwable cause) {
+            SourceSession session = sessions.remove(connection);
+            if (session != null) {
+                session.close();
+            }
+        }
+    }
+}

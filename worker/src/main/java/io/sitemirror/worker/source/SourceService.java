@@ -1,0 +1,59 @@
+package io.sitemirror.worker.source;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.Set;
+
+/** Runs a {@link SourceServer} on its own thread and broker connections. */
+public final class SourceService implements AutoCloseable {
+    /** Trades copy lag for broker CPU and compression ratio; see journal/fetch-strategy.md. */
+    private static final Duration FETCH_INTERVAL = Duration.ofMillis(10);
+
+    private final KafkaEventLoop eventLoop;
+    private final SourceServer server;
+    private final Cancellable catalogSubscription;
+    private Set<String> exportedTopics = Set.of();
+
+    private SourceService(KafkaEventLoop eventLoop, SourceServer server, ObservableValue<TopicCatalog> catalog) {
+        this.eventLoop = eventLoop;
+        this.server = server;
+        catalogSubscription = catalog.subscribe(eventLoop, this::removeObsoleteMetadata);
+    }
+
+    public static SourceService start(
+            String site,
+            ObservableValue<MirrorConfig> config,
+            KafkaClients clients,
+            Transport transport,
+            ObservableValue<TopicCatalog> catalog,
+            ProblemRegistry problems) {
+        KafkaEventLoop eventLoop = clients.startEventLoop("source");
+        SourceContext context = new SourceContext(
+                site, eventLoop, new BrokerLogReader(eventLoop, FETCH_INTERVAL), config, catalog, problems);
+        return new SourceService(eventLoop, SourceServer.start(context, transport), catalog);
+    }
+
+    @Override
+    public void close() {
+        catalogSubscription.cancel();
+        server.close();
+        eventLoop.close();
+    }
+
+    private void removeObsoleteMetadata(TopicCatalog catalog) {
+        for (String topic : exportedTopics) {
+            if (!catalog.exportedTopics().containsKey(topic)) {
+                eventLoop.getBrokerClient().getMetadata().removeTopic(topic);
+            }
+        }
+        exportedTopics = catalog.exportedTopics().keySet();
+    }
+}

@@ -1,0 +1,143 @@
+package io.sitemirror.worker.source;
+
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.link.Connection;
+import io.sitemirror.worker.proto.FeedEvent;
+import io.sitemirror.worker.proto.FeedRequest;
+import io.sitemirror.worker.runtime.Cancellable;
+import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** The subscriptions of one connection, and the heartbeats that tell the target how current they are. */
+final class SourceSession {
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
+
+    /** A stream that was caught up this recently is current. It exceeds two long polls of the log reader. */
+    private static final Duration MAX_CURRENT_AGE = Duration.ofMillis(600);
+
+    private static final int MAX_STREAMS = 150_000;
+    private static final int MAX_TOPIC_NAME_LENGTH = 249;
+
+    private final Map<Long, OutboundStream> streams = new LinkedHashMap<>();
+    private final SourceContext context;
+    private final String targetSite;
+    private final FetchAdmission admission;
+    private final FrameSender sender;
+    private final Cancellable heartbeatTimer;
+    private long lastStreamId;
+
+    /** The target's clock minus the local one. Network delay makes it too low, which can only overstate lag. */
+    private long clockOffsetNanos;
+
+    SourceSession(SourceContext context, Connection connection) {
+        this.context = context;
+        targetSite = connection.getPeerSite();
+        admission = new FetchAdmission(context.scheduler());
+        sender = new FrameSender(context.scheduler(), connection, this::createHeartbeat);
+        heartbeatTimer = context.scheduler().scheduleRepeatedly(HEARTBEAT_INTERVAL, sender::requestHeartbeat);
+    }
+
+    void handleRequest(FeedRequest request) throws ProtocolException {
+        clockOffsetNanos = TimeUnit.MICROSECONDS.toNanos(request.getClockMicros())
+                - context.scheduler().getNanoTime();
+        sender.updateWindow(request.getWindowBytes(), request.getReleasedBytes());
+        for (long streamId : request.getCancelledStreamIdsList()) {
+            OutboundStream stream = streams.remove(streamId);
+            if (stream != null) {
+                stream.close();
+            }
+        }
+        for (FeedRequest.StreamCredit credit : request.getStreamCreditsList()) {
+            OutboundStream stream = streams.get(credit.getStreamId());
+            if (stream != null) {
+                stream.releaseCredit(credit.getReleasedBytes());
+            }
+        }
+        Map<String, Integer> priorities = new HashMap<>();
+        for (FeedRequest.Subscribe subscribe : request.getSubscriptionsList()) {
+            validateSubscription(subscribe);
+            lastStreamId = subscribe.getStreamId();
+            OutboundStream stream = new OutboundStream(context, targetSite, subscribe, admission, sender);
+            streams.put(lastStreamId, stream);
+            refreshStream(stream, priorities);
+        }
+    }
+
+    /** Applies the current catalog and configuration. */
+    void refreshTopics() {
+        Map<String, Integer> priorities = new HashMap<>();
+        streams.values().forEach(stream -> refreshStream(stream, priorities));
+    }
+
+    void onWritable() {
+        sender.scheduleSend();
+    }
+
+    void close() {
+        heartbeatTimer.cancel();
+        streams.values().forEach(OutboundStream::close);
+        sender.close();
+    }
+
+    private void refreshStream(OutboundStream stream, Map<String, Integer> priorityCache) {
+        stream.setPriority(priorityCache.computeIfAbsent(
+                stream.getTopic(),
+                topic -> context.config().get().topics().getRule(topic).priority()));
+        stream.applyCatalog(context.catalog().get());
+    }
+
+    private void validateSubscription(FeedRequest.Subscribe subscribe) throws ProtocolException {
+        if (streams.size() == MAX_STREAMS) {
+            throw new ProtocolException("A connection may have at most " + MAX_STREAMS + " subscriptions");
+        }
+        boolean validStart = subscribe.hasPosition()
+                ? subscribe.getPosition().getOffset() >= 0
+                        && subscribe.getPosition().getLeaderEpoch() >= LogReader.UNKNOWN_EPOCH
+                : subscribe.hasTimestampMs() && subscribe.getTimestampMs() >= LogReader.EARLIEST_TIMESTAMP;
+        if (!validStart
+                || subscribe.getStreamId() <= lastStreamId
+                || subscribe.getPartition() < 0
+                || subscribe.getTopic().length() > MAX_TOPIC_NAME_LENGTH) {
+            throw new ProtocolException(
+                    "Subscription " + subscribe.getStreamId() + " has an invalid stream ID, topic, partition or start");
+        }
+    }
+
+    private FeedEvent createHeartbeat() {
+        FeedEvent.Heartbeat.Builder heartbeat = FeedEvent.Heartbeat.newBuilder();
+        long nowNanos = context.scheduler().getNanoTime();
+        long minCurrentNanos = nowNanos - MAX_CURRENT_AGE.toNanos();
+        long oldestCurrentNanos = nowNanos;
+        int unreadableCount = 0;
+        int openTransactionCount = 0;
+        for (OutboundStream stream : streams.values()) {
+            StreamHealth health = stream.getHealth();
+            long caughtUpNanos = stream.getCaughtUpNanos();
+            boolean current = caughtUpNanos >= minCurrentNanos;
+            if (health.updateCurrent(current)) {
+                heartbeat.addToggledStreamIds(stream.getId());
+            }
+            boolean advanced = health.updateCaughtUpTime(caughtUpNanos);
+            if (current) {
+                oldestCurrentNanos = Math.min(oldestCurrentNanos, caughtUpNanos);
+            } else if (advanced) {
+                heartbeat.putCaughtUpMicrosByStreamId(stream.getId(), toTargetMicros(caughtUpNanos));
+            }
+            unreadableCount += health.isUnreadable() ? 1 : 0;
+            openTransactionCount += health.checkOpenTransaction(caughtUpNanos) ? 1 : 0;
+        }
+        heartbeat
+                .setCaughtUpMicros(toTargetMicros(oldestCurrentNanos))
+                .setUnreadableStreamCount(unreadableCount)
+                .setOpenTransactionStreamCount(openTransactionCount);
+        return FeedEvent.newBuilder().setHeartbeat(heartbeat).build();
+    }
+
+    private long toTargetMicros(long nanos) {
+        return TimeUnit.NANOSECONDS.toMicros(nanos + clockOffsetNanos);
+    }
+}

@@ -1,0 +1,100 @@
+package io.sitemirror.worker.source;
+
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
+import java.time.Duration;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthorizationException;
+
+/** What has been reported about one stream, to the operator and in heartbeats. */
+final class StreamHealth {
+    private static final String UNREADABLE = "partition_unreadable";
+    private static final String OPEN_TRANSACTION = "transaction_open";
+    private static final Duration OPEN_TRANSACTION_THRESHOLD = Duration.ofSeconds(10);
+    private static final long NO_TRANSACTION = -1;
+
+    private final ProblemRegistry problems;
+    private final String subject;
+    private boolean unreadable;
+    private boolean current;
+    private long reportedCaughtUpNanos = Long.MIN_VALUE;
+    private long transactionOffset = NO_TRANSACTION;
+    private long transactionSeenNanos;
+    private boolean transactionReported;
+
+    StreamHealth(ProblemRegistry problems, String subject) {
+        this.problems = problems;
+        this.subject = subject;
+    }
+
+    /** Returns whether the value changed. */
+    boolean updateCurrent(boolean newCurrent) {
+        boolean changed = current != newCurrent;
+        current = newCurrent;
+        return changed;
+    }
+
+    /** Returns whether the time advanced. */
+    boolean updateCaughtUpTime(long caughtUpNanos) {
+        boolean advanced = caughtUpNanos > reportedCaughtUpNanos;
+        reportedCaughtUpNanos = caughtUpNanos;
+        return advanced;
+    }
+
+    boolean isUnreadable() {
+        return unreadable;
+    }
+
+    void reportError(KafkaException error) {
+        unreadable = true;
+        problems.report(
+                UNREADABLE,
+                subject,
+                "Reading the partition failed: " + error.getMessage(),
+                error instanceof AuthorizationException
+                        ? "Grant the worker's principal Read and Describe on the topic."
+                        : "Check the partition on its leader. The read is retried; delete the records up to an"
+                                + " unreadable batch to skip it.");
+    }
+
+    void onChunk(LogChunk chunk, Scheduler clock) {
+        long offset = chunk.lastStableOffset() < chunk.highWatermark() ? chunk.lastStableOffset() : NO_TRANSACTION;
+        if (offset != transactionOffset) {
+            clearTransaction();
+            transactionOffset = offset;
+            transactionSeenNanos = clock.getNanoTime();
+        }
+    }
+
+    /** Reports a transaction that was still open at {@code caughtUpNanos}, long after it was first seen. */
+    boolean checkOpenTransaction(long caughtUpNanos) {
+        if (!transactionReported
+                && transactionOffset != NO_TRANSACTION
+                && caughtUpNanos > transactionSeenNanos + OPEN_TRANSACTION_THRESHOLD.toNanos()) {
+            transactionReported = true;
+            problems.report(
+                    OPEN_TRANSACTION,
+                    subject,
+                    "A transaction at offset " + transactionOffset + " has been open for more than "
+                            + OPEN_TRANSACTION_THRESHOLD.toSeconds() + " s. Later records are copied when it ends.",
+                    "Commit or abort it; `kafka-transactions.sh describe-producers` identifies its producer.");
+        }
+        return transactionReported;
+    }
+
+    void clearError() {
+        if (unreadable) {
+            unreadable = false;
+            problems.clear(UNREADABLE, subject);
+        }
+    }
+
+    void clearTransaction() {
+        transactionOffset = NO_TRANSACTION;
+        if (transactionReported) {
+            transactionReported = false;
+            problems.clear(OPEN_TRANSACTION, subject);
+        }
+    }
+}
