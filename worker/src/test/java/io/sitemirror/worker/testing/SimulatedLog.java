@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
@@ -57,6 +58,7 @@ public final class SimulatedLog {
     private int maxMessageBytes = Integer.MAX_VALUE;
     private long startOffset;
     private long endOffset;
+    private int truncationEpoch;
 
     SimulatedLog(Scheduler clock, Uuid topicId) {
         this.clock = clock;
@@ -209,6 +211,7 @@ public final class SimulatedLog {
                 entries.isEmpty() ? 0 : entries.get(entries.size() - 1).batch().lastOffset() + 1;
         epochStarts.values().removeIf(start -> start >= endOffset);
         epochStarts.put(nextEpoch, endOffset);
+        truncationEpoch = nextEpoch;
         producers.clear();
         entries.forEach(this::updateProducerState);
         notifyWaiters();
@@ -257,6 +260,14 @@ public final class SimulatedLog {
             case BELOW_MIN_ISR -> new NotEnoughReplicasException("The partition is below min.insync.replicas.");
             case LEADERLESS -> new NotLeaderOrFollowerException("The partition has no leader.");
         };
+    }
+
+    /** Fails a request that was sent in {@code leaderEpoch} if a truncation has ended that leader's connections. */
+    SimulatedLog checkConnection(int leaderEpoch) {
+        if (leaderEpoch < truncationEpoch) {
+            throw new DisconnectException("The leader of epoch " + leaderEpoch + " has stopped.");
+        }
+        return this;
     }
 
     boolean isAborted(LogBatch batch) {

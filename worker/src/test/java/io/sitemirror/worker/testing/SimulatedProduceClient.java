@@ -27,6 +27,11 @@ final class SimulatedProduceClient implements ProduceClient {
     public PartitionAppender createAppender(TopicIdPartition partition) {
         return new PartitionAppender() {
             @Override
+            public TopicIdPartition getPartition() {
+                return partition;
+            }
+
+            @Override
             public int getLeaderEpoch() {
                 return findLog().map(SimulatedLog::getLeaderEpoch).orElse(-1);
             }
@@ -40,10 +45,12 @@ final class SimulatedProduceClient implements ProduceClient {
 
             @Override
             public void append(ProduceBatch batch, AppendListener listener) {
+                int leaderEpoch = getLeaderEpoch();
                 cluster.sendRequest(
                         process,
                         () -> findLog()
                                 .orElseThrow(this::createMissingTopicError)
+                                .checkConnection(leaderEpoch)
                                 .appendBatch(batch),
                         listener::onAppended,
                         error -> {

@@ -34,14 +34,19 @@ public final class BrokerProduceClient implements ProduceClient {
     private final ConfigCache minInSyncReplicas;
     private final ConfigCache producerExpirations;
     private int metadataVersion;
+    private long producerExpirationMs = DEFAULT_PRODUCER_EXPIRATION_MS;
 
     public BrokerProduceClient(KafkaEventLoop eventLoop) {
         this.eventLoop = eventLoop;
         metadata = eventLoop.getBrokerClient().getMetadata();
-        minInSyncReplicas =
-                new ConfigCache(eventLoop, ConfigResource.Type.TOPIC, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, 1);
+        minInSyncReplicas = new ConfigCache(
+                eventLoop, ConfigResource.Type.TOPIC, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, 1, () -> {});
         producerExpirations = new ConfigCache(
-                eventLoop, ConfigResource.Type.BROKER, "producer.id.expiration.ms", DEFAULT_PRODUCER_EXPIRATION_MS);
+                eventLoop,
+                ConfigResource.Type.BROKER,
+                "producer.id.expiration.ms",
+                DEFAULT_PRODUCER_EXPIRATION_MS,
+                this::updateProducerExpiration);
         metadata.addUpdateListener(this::onMetadataUpdate);
     }
 
@@ -59,6 +64,10 @@ public final class BrokerProduceClient implements ProduceClient {
 
     @Override
     public long getProducerExpirationMs() {
+        return producerExpirationMs;
+    }
+
+    private void updateProducerExpiration() {
         long expirationMs = DEFAULT_PRODUCER_EXPIRATION_MS;
         for (Node broker : metadata.fetch().nodes()) {
             // Bootstrap addresses have negative IDs.
@@ -67,11 +76,12 @@ public final class BrokerProduceClient implements ProduceClient {
                 expirationMs = Math.min(expirationMs, value);
             }
         }
-        return expirationMs;
+        producerExpirationMs = expirationMs;
     }
 
     private void onMetadataUpdate() {
         metadataVersion++;
+        updateProducerExpiration();
         metadataCallbacks.forEach(eventLoop::execute);
         metadataCallbacks.clear();
     }
@@ -86,6 +96,11 @@ public final class BrokerProduceClient implements ProduceClient {
         }
 
         @Override
+        public TopicIdPartition getPartition() {
+            return partition;
+        }
+
+        @Override
         public int getLeaderEpoch() {
             MetadataResponse.PartitionMetadata state = getState();
             return state == null ? -1 : state.leaderEpoch.orElse(-1);
@@ -93,6 +108,14 @@ public final class BrokerProduceClient implements ProduceClient {
 
         @Override
         public @Nullable KafkaException findWriteError() {
+            KafkaException error = predictError();
+            if (error != null) {
+                metadata.requestUpdate(false);
+            }
+            return error;
+        }
+
+        private @Nullable KafkaException predictError() {
             MetadataResponse.PartitionMetadata state = getState();
             if (state == null) {
                 return metadata.fetch().unauthorizedTopics().contains(partition.topic())
@@ -124,7 +147,6 @@ public final class BrokerProduceClient implements ProduceClient {
                         .add(partition, batch, listener);
             } else {
                 KafkaException error = requireNonNull(findWriteError());
-                metadata.requestUpdate(false);
                 eventLoop.execute(() -> listener.onRejected(error));
             }
         }

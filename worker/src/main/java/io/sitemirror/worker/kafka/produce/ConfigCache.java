@@ -23,9 +23,11 @@ final class ConfigCache {
     private final ConfigResource.Type type;
     private final String key;
     private final long defaultValue;
+    private final Runnable onUpdate;
 
     /** Creates a cache that holds {@code defaultValue} for resources that the broker refuses to describe. */
-    ConfigCache(KafkaEventLoop eventLoop, ConfigResource.Type type, String key, long defaultValue) {
+    ConfigCache(KafkaEventLoop eventLoop, ConfigResource.Type type, String key, long defaultValue, Runnable onUpdate) {
+        this.onUpdate = onUpdate;
         this.eventLoop = eventLoop;
         this.type = type;
         this.key = key;
@@ -63,6 +65,7 @@ final class ConfigCache {
                                             .map(config -> Long.parseLong(config.value()))
                                             .findFirst()
                                             .orElse(defaultValue));
+                            onUpdate.run();
                             eventLoop.schedule(MAX_AGE, () -> recentlyRequestedResources.remove(resource));
                         },
                         failure -> recentlyRequestedResources.remove(resource));

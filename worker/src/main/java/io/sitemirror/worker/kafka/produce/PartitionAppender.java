@@ -1,16 +1,19 @@
 package io.sitemirror.worker.kafka.produce;
 
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Appends to one partition. Batches that are submitted in one task share one request per broker. */
 public interface PartitionAppender {
+    TopicIdPartition getPartition();
+
     /** Returns the leader epoch in the cached metadata, or -1. It changes when the log may have been truncated. */
     int getLeaderEpoch();
 
     /**
      * Returns the error that the cached metadata predicts for an append or a marker, such as a missing leader or too
-     * few in-sync replicas, or null if the partition is writable.
+     * few in-sync replicas, or null if the partition is writable. An error also requests new metadata.
      */
     @Nullable
     KafkaException findWriteError();

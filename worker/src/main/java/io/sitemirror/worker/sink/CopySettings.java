@@ -1,0 +1,26 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.topic.RemoteTopic;
+import java.util.Map;
+import org.apache.kafka.common.config.TopicConfig;
+
+/**
+ * What the catalog and the configuration say about one copy.
+ *
+ * @param retentionMs the origin topic's retention time, or {@link Long#MAX_VALUE} if it is unlimited
+ */
+record CopySettings(RemoteTopic topic, boolean paused, StartPosition start, long retentionMs) {
+    static CopySettings create(RemoteTopic topic, boolean paused, StartPosition start) {
+        Map<String, String> configs = topic.origin().configs();
+        long retentionMs = Long.parseLong(configs.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1"));
+        boolean deletes = configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE)
+                .contains(TopicConfig.CLEANUP_POLICY_DELETE);
+        return new CopySettings(topic, paused, start, deletes && retentionMs >= 0 ? retentionMs : Long.MAX_VALUE);
+    }
+
+    /** Returns whether records of {@code partition} should be requested from the origin. */
+    boolean isEnabled(int partition) {
+        return topic.exported() && !paused && partition < topic.origin().partitionCount();
+    }
+}

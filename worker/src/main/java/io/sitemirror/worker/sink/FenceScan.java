@@ -1,0 +1,130 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+
+/**
+ * Fences all earlier generations on one partition.
+ *
+ * <ol>
+ *   <li>Commit a marker of the primary ID.
+ *   <li>Read from the last copied batch up to that marker, in growing windows.
+ *   <li>Commit and read a marker of each backfill ID in that range, or of all if a part of the range is gone.
+ * </ol>
+ *
+ * <p>The range suffices. The writer of the last copied batch had fenced its predecessors, and a generation uses its
+ * backfill ID only after it has read that ID's marker with no newer primary marker before it.
+ */
+final class FenceScan extends LogScan {
+    private static final long INITIAL_WINDOW = 4;
+    private static final long WINDOW_GROWTH_FACTOR = 8;
+
+    /**
+     * A fenced partition.
+     *
+     * @param end the position after the last fence marker, where no earlier generation can append
+     * @param writers the writers of the fence markers
+     */
+    record Result(LogPosition end, List<MarkerWriter> writers, LogTail tail) {}
+
+    private final List<MarkerWriter> writers = new ArrayList<>();
+    private final MarkerWriter primaryWriter;
+    private final long misplacedOffset;
+    private final Consumer<Result> onFenced;
+    private LogTail tail;
+    private LogPosition fenceEnd = LogPosition.ofOffset(0);
+    private long window = INITIAL_WINDOW;
+    private long startOffset;
+
+    FenceScan(FenceScope scope, long misplacedOffset, Consumer<Result> onFenced) {
+        super(scope);
+        this.misplacedOffset = misplacedOffset;
+        this.onFenced = onFenced;
+        tail = new LogTail(0, misplacedOffset);
+        primaryWriter = scope.generation().getPrimaryWriter();
+        writers.add(primaryWriter);
+        setRead(primaryWriter.requestMarker(scope.appender(), this::findLogEnd, scope.onError()));
+    }
+
+    @Override
+    public void onRecordsDeleted(long firstLostOffset, long logStartOffset) {
+        // LogTail detects the gap from the next batch's offset.
+    }
+
+    @Override
+    public void onTruncation(long previousOffset, LogPosition divergence) {
+        abort("was truncated to offset " + divergence.offset() + " during its fence");
+    }
+
+    @Override
+    void onBatch(LogBatch batch, boolean requiredMarker) {
+        tail.addBatch(batch);
+        if (requiredMarker) {
+            fenceEnd = new LogPosition(batch.leaderEpoch(), batch.lastOffset() + 1);
+        }
+    }
+
+    @Override
+    void onLogEnd(LogChunk chunk) {
+        if (writers.size() > 1) {
+            finishScan();
+        } else if (tail.getCopiedEndOffset() == 0 && startOffset > chunk.logStartOffset()) {
+            window *= WINDOW_GROWTH_FACTOR;
+            readWindowBefore(startOffset);
+        } else {
+            setRead(() -> {});
+            selectBackfillWriters(1, chunk.nextPosition());
+        }
+    }
+
+    private void findLogEnd() {
+        setRead(scope.context()
+                .reader()
+                .listOffset(
+                        scope.appender().getPartition().topicPartition(),
+                        LogReader.LATEST_TIMESTAMP,
+                        IsolationLevel.READ_UNCOMMITTED,
+                        endOffset -> readWindowBefore(
+                                misplacedOffset < 0 ? endOffset : Math.min(endOffset, misplacedOffset)),
+                        scope.onError()));
+    }
+
+    private void readWindowBefore(long offset) {
+        startOffset = Math.max(0, offset - window);
+        tail = new LogTail(startOffset, misplacedOffset);
+        expectMarker(primaryWriter);
+        openCursor(LogPosition.ofOffset(startOffset));
+    }
+
+    /** Learns the producer IDs of the backfill IDs, most recently selected first, until the tail has no unknown one. */
+    private void selectBackfillWriters(int epochDistance, LogPosition readPosition) {
+        if (isCancelled()) {
+            return;
+        }
+        if (epochDistance <= ShardGeneration.BACKFILL_ID_COUNT && !tail.containsOnly(writers)) {
+            MarkerWriter writer = scope.generation().getBackfillWriter(epochDistance);
+            writer.awaitIdentity(() -> {
+                if (tail.mayContain(writer)) {
+                    writers.add(writer);
+                }
+                selectBackfillWriters(epochDistance + 1, readPosition);
+            });
+        } else if (writers.size() > 1) {
+            writers.subList(1, writers.size()).forEach(this::requestMarker);
+            openCursor(readPosition);
+        } else {
+            finishScan();
+        }
+    }
+
+    private void finishScan() {
+        cancel();
+        onFenced.accept(new Result(fenceEnd, writers, tail));
+    }
+}

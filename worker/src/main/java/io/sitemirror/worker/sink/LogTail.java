@@ -1,0 +1,102 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/** A summary of a copy from its last copied batch on, built by adding batches in log order. */
+final class LogTail {
+    private final Set<Long> producerIds = new HashSet<>();
+    private final long misplacedOffset;
+    private @Nullable OriginPosition positionBeforeMisplacedBatch;
+    private long nextOffset;
+    private long copiedEndOffset;
+    private long foreignOffset = -1;
+    private boolean complete;
+
+    /**
+     * Starts a summary at {@code startOffset}.
+     *
+     * @param misplacedOffset batches from this offset on do not count as copied; -1 for no limit
+     */
+    LogTail(long startOffset, long misplacedOffset) {
+        this.misplacedOffset = misplacedOffset;
+        nextOffset = startOffset;
+        complete = startOffset == 0;
+    }
+
+    void addBatch(LogBatch batch) {
+        complete &= batch.baseOffset() <= nextOffset;
+        nextOffset = batch.lastOffset() + 1;
+        if (batch.isMarker()) {
+            producerIds.add(batch.producerId());
+            return;
+        }
+        try (RecordIterator records = batch.records().get()) {
+            LogRecord record = records.readNext();
+            if (record == null) {
+                producerIds.add(batch.producerId());
+            } else if (batch.kind() == LogBatch.Kind.TRANSACTIONAL
+                    || batch.producerId() < 0
+                    || findNextPosition(record) == null) {
+                foreignOffset = batch.lastOffset();
+            } else {
+                if (misplacedOffset < 0 || batch.baseOffset() < misplacedOffset) {
+                    producerIds.clear();
+                    copiedEndOffset = nextOffset;
+                    foreignOffset = -1;
+                    complete = true;
+                    for (; misplacedOffset >= 0 && record != null; record = records.readNext()) {
+                        positionBeforeMisplacedBatch = findNextPosition(record);
+                    }
+                }
+                producerIds.add(batch.producerId());
+            }
+        }
+    }
+
+    /** Returns the offset after the last copied batch, or 0 if there is none. */
+    long getCopiedEndOffset() {
+        return copiedEndOffset;
+    }
+
+    /** Returns the offset of the last record that another application wrote, or -1. */
+    long getForeignOffset() {
+        return foreignOffset;
+    }
+
+    @Nullable
+    OriginPosition getPositionBeforeMisplacedBatch() {
+        return positionBeforeMisplacedBatch;
+    }
+
+    /** Returns whether {@code writer}'s producer ID is in the tail, or could be in a part that was deleted. */
+    boolean mayContain(MarkerWriter writer) {
+        return !complete || producerIds.stream().anyMatch(writer::hasProducerId);
+    }
+
+    /** Returns whether the tail is known to have no producer IDs except those of {@code writers}. */
+    boolean containsOnly(List<MarkerWriter> writers) {
+        return complete
+                && producerIds.stream().allMatch(id -> writers.stream().anyMatch(writer -> writer.hasProducerId(id)));
+    }
+
+    private static @Nullable OriginPosition findNextPosition(LogRecord record) {
+        Header[] headers = record.headers();
+        Header last = headers.length == 0 ? null : headers[headers.length - 1];
+        try {
+            return last != null && last.key().equals(OriginHeader.KEY) && last.value() != null
+                    ? OriginHeader.decode(last.value()).getNextPosition()
+                    : null;
+        } catch (IllegalArgumentException e) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.runtime.Cancellable;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/** What stops one partition, and what it has lost, as operators see it. */
+final class PartitionProblems {
+    static final String BLOCKED = "partition_blocked";
+    static final String RECORDS_LOST = "records_lost";
+    static final String ORIGIN_DIVERGED = "origin_diverged";
+    static final String ORIGIN_RECREATED = "origin_recreated";
+    static final String COPY_TRUNCATED = "copy_truncated";
+    static final String DUPLICATE_RECORDS = "duplicate_records";
+
+    /** A retriable error is reported only after this time, which exceeds a leader election. */
+    private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
+
+    private static final Duration INCIDENT_RETENTION = Duration.ofHours(1);
+
+    private final Map<String, Cancellable> incidentTimers = new HashMap<>();
+    private final SinkContext context;
+    private final String subject;
+    private @Nullable KafkaException error;
+    private long firstErrorNanos;
+    private long foreignOffset = -1;
+    private long acceptedEndOffset;
+    private boolean blocked;
+
+    PartitionProblems(SinkContext context, TopicPartition partition) {
+        this.context = context;
+        subject = partition.toString();
+    }
+
+    void setError(KafkaException newError) {
+        if (error == null) {
+            firstErrorNanos = context.scheduler().getNanoTime();
+        }
+        error = newError;
+    }
+
+    void clearError() {
+        error = null;
+    }
+
+    /** Notes a record of another application at {@code offset}; -1 has no effect. */
+    void addForeignRecord(long offset) {
+        foreignOffset = Math.max(foreignOffset, offset);
+    }
+
+    /** Stops treating the known foreign records below {@code offset} as a reason to block. */
+    void acceptForeignRecordsBefore(long offset) {
+        acceptedEndOffset = Math.max(acceptedEndOffset, Math.min(offset, foreignOffset + 1));
+    }
+
+    boolean hasForeignRecord() {
+        return foreignOffset >= acceptedEndOffset;
+    }
+
+    boolean isBlocked() {
+        return blocked;
+    }
+
+    /** Reports or clears {@link #BLOCKED}. {@code originOffset} is that of the next record, or -1. */
+    void publishState(long originOffset, int maxMessageBytes) {
+        if (error != null
+                && (!(unwrap(error) instanceof RetriableException)
+                        || context.scheduler().getNanoTime() - firstErrorNanos >= GRACE_PERIOD.toNanos())) {
+            Throwable cause = unwrap(error);
+            reportBlocked(
+                    originOffset,
+                    cause instanceof RecordTooLargeException
+                            ? "The record and its origin header exceed the copy's max.message.bytes of "
+                                    + maxMessageBytes + "."
+                            : cause.getClass().getSimpleName() + ": " + error.getMessage(),
+                    describeFix(cause));
+        } else if (hasForeignRecord()) {
+            reportBlocked(
+                    originOffset,
+                    "Another application wrote to the copy, last at offset " + foreignOffset + ".",
+                    "Stop that application. To keep its records, pause the topic in topics.rules and resume it. Otherwise delete the records before offset "
+                            + (foreignOffset + 1) + ", or delete the copy.");
+        } else if (blocked) {
+            blocked = false;
+            context.problems().clear(BLOCKED, subject);
+        }
+    }
+
+    void reportRecordsLost(long firstOffset, long endOffset) {
+        reportIncident(
+                RECORDS_LOST,
+                "The origin deleted offsets %d to %d before they were copied.".formatted(firstOffset, endOffset - 1),
+                "Raise the origin topic's retention above the longest outage plus its recovery time.");
+    }
+
+    void reportDivergence(long firstOffset, long endOffset) {
+        reportIncident(
+                ORIGIN_DIVERGED,
+                "The origin lost offsets %d to %d. The copy keeps them, followed by the records that reuse those offsets."
+                        .formatted(firstOffset, endOffset - 1),
+                "Run `sitemirror check` at the origin site and correct its durability settings.");
+    }
+
+    void reportOriginRecreated(OriginPosition previous, OriginPosition start) {
+        reportIncident(
+                ORIGIN_RECREATED,
+                "The origin topic's ID changed from %s, copied up to offset %d, to %s. The new topic's records follow in the same copy."
+                        .formatted(previous.topicId(), previous.offset(), start.topicId()),
+                "Delete the copy if its consumers must not read the previous topic's records.");
+    }
+
+    void reportCopyTruncated(long firstOffset, long endOffset) {
+        reportIncident(
+                COPY_TRUNCATED,
+                "The copy lost its acknowledged offsets %d to %d. Their records are copied again."
+                        .formatted(firstOffset, endOffset - 1),
+                "Run `sitemirror check` at this site and correct its durability settings.");
+    }
+
+    void reportDuplicates(String cause) {
+        reportIncident(
+                DUPLICATE_RECORDS,
+                cause,
+                "Deduplicate by the " + OriginHeader.KEY + " header, or delete the copy so that it is rebuilt.");
+    }
+
+    /** Clears {@link #BLOCKED}. Incidents stay until they expire, because the next owner cannot detect them again. */
+    void close() {
+        context.problems().clear(BLOCKED, subject);
+    }
+
+    private void reportBlocked(long originOffset, String cause, String fix) {
+        blocked = true;
+        context.problems()
+                .report(
+                        BLOCKED,
+                        subject,
+                        (originOffset < 0
+                                        ? "Copying cannot start. "
+                                        : "Copying stopped at origin offset " + originOffset + ". ")
+                                + cause,
+                        fix);
+    }
+
+    private void reportIncident(String kind, String cause, String fix) {
+        context.problems().report(kind, subject, cause, fix);
+        Cancellable previousTimer = incidentTimers.put(
+                kind,
+                context.scheduler()
+                        .schedule(INCIDENT_RETENTION, () -> context.problems().clear(kind, subject)));
+        if (previousTimer != null) {
+            previousTimer.cancel();
+        }
+    }
+
+    private static Throwable unwrap(KafkaException error) {
+        return error.getCause() instanceof KafkaException cause ? cause : error;
+    }
+
+    private static String describeFix(Throwable cause) {
+        if (cause instanceof RecordTooLargeException) {
+            return "Raise max.message.bytes of the origin topic; the copy follows it.";
+        } else if (cause instanceof AuthorizationException) {
+            return "In this site's cluster, grant the worker Read and Write on the topic, and Write on transactional IDs with the prefix __sitemirror.";
+        } else if (cause instanceof KafkaStorageException) {
+            return "Free or replace the disk of the partition's leader.";
+        } else if (cause instanceof RetriableException) {
+            return "Restore the brokers that host the partition and its transaction coordinator.";
+        }
+        return "Correct the topic or broker setting that the error names.";
+    }
+}

@@ -1,0 +1,338 @@
+package io.sitemirror.worker.sink;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.produce.PartitionAppender;
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.topic.RemoteTopic;
+import java.time.Duration;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/** Copies one partition: fences it in each generation, subscribes where the copy ends, and appends what arrives. */
+final class PartitionWriter implements FencedLog.Listener {
+    private static final int MAX_BATCH_SIZE = 1_000_000;
+    private static final long INITIAL_BACKOFF_MS = 20;
+    private static final long MAX_BACKOFF_MS = 1_000;
+    /** A retry after dropping the queue sends its records over the link again. */
+    private static final long MAX_RESUBSCRIBE_BACKOFF_MS = 30_000;
+
+    private static final Duration WRITABILITY_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
+    private enum State {
+        /** There is no generation. */
+        DETACHED,
+        /** Waiting for the {@link FenceScan}. */
+        FENCING,
+        /** Waiting for the offset syncs, which give the resume position. */
+        RECOVERING,
+        /** There is nothing to append. */
+        IDLE,
+        /** Waiting for the next round of the {@link AppendScheduler}. */
+        SCHEDULED,
+        /** Waiting for the {@link FencedLog}. */
+        BUSY,
+        /** Waiting until a backoff has elapsed and the partition is writable. */
+        BACKING_OFF
+    }
+
+    private record Session(FencedLog log, PartitionRecorder recorder) {}
+
+    private final SinkContext context;
+    private final AppendScheduler appendScheduler;
+    private final FlowCounters counters;
+    private final TopicIdPartition partition;
+    private final PartitionAppender appender;
+    private final PartitionProblems problems;
+    private final RecordQueue queue;
+    private CopySettings settings;
+    private State state = State.DETACHED;
+    private @Nullable ShardGeneration generation;
+    private @Nullable Session session;
+    private Cancellable operation = () -> {};
+    private int fenceLeaderEpoch;
+    private int batchSizeLimit = MAX_BATCH_SIZE;
+    /** The size of the last batch if it had several records, otherwise 0. */
+    private int splittableSize;
+
+    private long backoffMs;
+    private long progressNanos;
+    private long acknowledgedEndOffset;
+    private long misplacedOffset = -1;
+
+    PartitionWriter(
+            SinkContext context,
+            AppendScheduler appendScheduler,
+            FlowCounters counters,
+            CopySettings settings,
+            int index) {
+        this.context = context;
+        this.appendScheduler = appendScheduler;
+        this.counters = counters;
+        this.settings = settings;
+        RemoteTopic topic = settings.topic();
+        partition = new TopicIdPartition(topic.topicId(), index, topic.name());
+        appender = context.producer().createAppender(partition);
+        problems = new PartitionProblems(context, partition.topicPartition());
+        progressNanos = context.scheduler().getNanoTime();
+        queue = new RecordQueue(
+                new OriginPartition(topic.origin().site(), topic.origin().name(), index),
+                problems,
+                progressNanos,
+                this::continueIfIdle);
+    }
+
+    CopySettings getSettings() {
+        return settings;
+    }
+
+    RecordQueue getQueue() {
+        return queue;
+    }
+
+    boolean isEnabled() {
+        return settings.isEnabled(partition.partition());
+    }
+
+    boolean isFenced() {
+        return state != State.DETACHED && state != State.FENCING;
+    }
+
+    boolean isActive() {
+        return session != null && queue.isSubscribedTo(settings.topic().origin().topicId());
+    }
+
+    boolean isBlocked() {
+        return problems.isBlocked();
+    }
+
+    boolean isStalled(long nowNanos) {
+        return nowNanos - progressNanos > STALL_TIMEOUT.toNanos();
+    }
+
+    void updateSettings(CopySettings newSettings) {
+        if (settings.paused() && !newSettings.paused()) {
+            problems.acceptForeignRecordsBefore(Long.MAX_VALUE);
+        }
+        if (settings.topic().maxMessageBytes() != newSettings.topic().maxMessageBytes()) {
+            batchSizeLimit = MAX_BATCH_SIZE;
+        }
+        settings = newSettings;
+        if (!isEnabled() || !queue.isSubscribedTo(settings.topic().origin().topicId())) {
+            queue.unsubscribe();
+        }
+        continueIfIdle();
+    }
+
+    /** Adopts a batch that the writer of the deleted topic put into this one, as brokers before 4.1 allow. */
+    void inheritMisplacedBatch(PartitionWriter previous) {
+        misplacedOffset = previous.misplacedOffset;
+    }
+
+    /** Fences the partition in {@code newGeneration}, and then copies. */
+    void attachTo(ShardGeneration newGeneration) {
+        detach();
+        generation = newGeneration;
+        state = State.FENCING;
+        FenceScope scope = new FenceScope(context, newGeneration, appender, problems::setError);
+        if (newGeneration.hasWritten(partition.topicPartition())) {
+            scope.requestSuccessor("needs a new producer epoch to restart its sequence");
+        } else {
+            long startNanos = context.scheduler().getNanoTime();
+            operation = new FenceScan(scope, misplacedOffset, fence -> recoverPosition(scope, fence, startNanos));
+        }
+    }
+
+    /** Leaves the generation. The queue is kept, because the next generation usually resumes where it starts. */
+    void detach() {
+        state = State.DETACHED;
+        operation.cancel();
+        if (session != null) {
+            session.log().close();
+            session.recorder().close();
+            session = null;
+        }
+    }
+
+    void close() {
+        detach();
+        queue.clear();
+        problems.close();
+    }
+
+    /** Frees the memory and flow-control credit of a stalled partition. */
+    void dropQueue() {
+        queue.clear();
+        if (session != null && session.log().hasPendingBatch()) {
+            detach();
+            startBackoff();
+        }
+    }
+
+    /** Does the periodic work, which an idle partition needs too. */
+    void runMaintenance(long nowNanos, Duration renewalInterval) {
+        if (state == State.RECOVERING && appender.getLeaderEpoch() > fenceLeaderEpoch) {
+            // The new leader may lack the marker that the recovery reads up to.
+            attachTo(requireNonNull(generation));
+        } else if (session != null) {
+            session.log().renewMarkersIfDue(nowNanos, renewalInterval);
+            // A first attempt that is merely slow ends with its request timeout.
+            if (queue.isEmpty()
+                    || (backoffMs == 0
+                            && (state == State.SCHEDULED || session.log().hasPendingBatch()))) {
+                progressNanos = nowNanos;
+            }
+            continueIfIdle();
+        }
+        problems.publishState(queue.getNextOffset(), settings.topic().maxMessageBytes());
+    }
+
+    @Override
+    public void onRecordsAppended(int recordCount, long baseOffset) {
+        queue.acknowledgeRecords(recordCount, baseOffset, getSession().recorder(), counters);
+        acknowledgedEndOffset = baseOffset + recordCount;
+        progressNanos = context.scheduler().getNanoTime();
+        backoffMs = 0;
+    }
+
+    @Override
+    public void onIdle(long endOffset, int leaderEpoch) {
+        getSession().recorder().recordCopyEnd(endOffset, leaderEpoch);
+        if (backoffMs == 0 || !isEnabled()) {
+            problems.clearError();
+        }
+        if (problems.hasForeignRecord()) {
+            queue.clear();
+            startBackoff();
+        } else {
+            continueCopying();
+        }
+    }
+
+    @Override
+    public void onFailure(KafkaException error) {
+        if (splittableSize > 0
+                && (error instanceof RecordTooLargeException || error instanceof RecordBatchTooLargeException)) {
+            batchSizeLimit = splittableSize / 2;
+            continueCopying();
+        } else {
+            problems.setError(error);
+            backoffMs = Math.min(
+                    Math.max(INITIAL_BACKOFF_MS, 2 * backoffMs),
+                    error instanceof RetriableException ? MAX_BACKOFF_MS : MAX_RESUBSCRIBE_BACKOFF_MS);
+            startBackoff();
+        }
+    }
+
+    @Override
+    public void onBatchMisplaced(long baseOffset) {
+        misplacedOffset = baseOffset;
+    }
+
+    private Session getSession() {
+        return requireNonNull(session);
+    }
+
+    private void recoverPosition(FenceScope scope, FenceScan.Result fence, long fenceStartNanos) {
+        state = State.RECOVERING;
+        problems.clearError();
+        problems.addForeignRecord(fence.tail().getForeignOffset());
+        LogPosition end = fence.end();
+        if (end.offset() <= acknowledgedEndOffset) {
+            problems.reportCopyTruncated(
+                    misplacedOffset >= 0 ? misplacedOffset : fence.tail().getCopiedEndOffset(), acknowledgedEndOffset);
+            acknowledgedEndOffset = 0;
+        }
+        fenceLeaderEpoch = Math.max(appender.getLeaderEpoch(), end.leaderEpoch());
+        operation = context.syncs().open(partition, end.offset() - 1, end.leaderEpoch(), recorder -> {
+            session = new Session(new FencedLog(scope, fence, fenceStartNanos, problems, this), recorder);
+            queue.seekTo(
+                    misplacedOffset < 0
+                            ? recorder.getResumePosition()
+                            : rewindBeforeMisplacedBatch(fence.tail(), recorder));
+            backoffMs = 0;
+            onIdle(end.offset(), end.leaderEpoch());
+        });
+    }
+
+    private @Nullable OriginPosition rewindBeforeMisplacedBatch(LogTail tail, PartitionRecorder recorder) {
+        problems.reportDuplicates("The copy lost records and its producer state, and accepted a later batch at offset "
+                + misplacedOffset + ". The lost records and that batch follow again.");
+        misplacedOffset = -1;
+        OriginPosition position = tail.getPositionBeforeMisplacedBatch();
+        if (position != null) {
+            recorder.recordStart(position);
+        }
+        return position;
+    }
+
+    private void continueIfIdle() {
+        if (state == State.IDLE) {
+            continueCopying();
+        }
+    }
+
+    private void continueCopying() {
+        Session current = getSession();
+        if (current.log().needsVerification() || problems.hasForeignRecord()) {
+            state = State.BUSY;
+            current.log().verifyLog();
+        } else if (queue.advanceToRecords(current.recorder())) {
+            state = State.SCHEDULED;
+            appendScheduler.scheduleAppend(this::appendBatch, queue.getSize());
+        } else {
+            state = State.IDLE;
+            if (isEnabled()) {
+                queue.subscribe(context.feed(), settings.topic().origin().topicId(), settings.start());
+            }
+        }
+    }
+
+    private void appendBatch() {
+        if (state != State.SCHEDULED) {
+            return;
+        }
+        FencedLog log = getSession().log();
+        if (queue.isEmpty() || log.needsVerification()) {
+            continueCopying();
+            return;
+        }
+        state = State.BUSY;
+        RecordSelection records =
+                queue.selectRecords(Math.min(batchSizeLimit, settings.topic().maxMessageBytes()));
+        splittableSize = records.getRecordCount() > 1 ? records.getSize() : 0;
+        log.appendRecords(records);
+    }
+
+    private void startBackoff() {
+        state = State.BACKING_OFF;
+        long startNanos = context.scheduler().getNanoTime();
+        long delayMs = problems.hasForeignRecord() ? MAX_BACKOFF_MS : Math.min(backoffMs, MAX_BACKOFF_MS);
+        operation = context.scheduler().schedule(Duration.ofMillis(delayMs), () -> finishBackoff(startNanos));
+    }
+
+    private void finishBackoff(long startNanos) {
+        KafkaException error = appender.findWriteError();
+        if (error != null) {
+            problems.setError(error);
+        }
+        boolean delaysResubscription =
+                queue.isEmpty() && context.scheduler().getNanoTime() - startNanos < backoffMs * 1_000_000;
+        if (error != null || delaysResubscription) {
+            operation = context.scheduler().schedule(WRITABILITY_POLL_INTERVAL, () -> finishBackoff(startNanos));
+        } else if (session == null) {
+            attachTo(requireNonNull(generation));
+        } else {
+            continueCopying();
+        }
+    }
+}

@@ -1,0 +1,233 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.feed.FeedListener;
+import io.sitemirror.worker.feed.FeedSubscription;
+import io.sitemirror.worker.feed.OriginFeed;
+import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** One partition's subscription, and the part of its stream that has been received but not yet appended. */
+final class RecordQueue implements FeedListener {
+    private sealed interface Entry {}
+
+    private record Records(RecordBlock block) implements Entry {}
+
+    /** The stream continues at {@code position}. No batch spans this entry. */
+    private record Discontinuity(OriginPosition position, boolean recordsLost) implements Entry {}
+
+    private final ArrayDeque<Entry> entries = new ArrayDeque<>(2);
+    private final OriginPartition origin;
+    private final PartitionProblems problems;
+    private final Runnable onEntry;
+    private @Nullable FeedSubscription subscription;
+    private @Nullable Uuid subscribedTopicId;
+    /** The position up to which the copy is complete, and at which the entries start. */
+    private @Nullable OriginPosition position;
+
+    private int headRecordIndex;
+    private long size;
+    private long originEndOffset;
+    private long receivedAllNanos;
+    private long copiedAllNanos;
+    private long sampledReceivedAllNanos;
+    private int sampledEntryCount;
+
+    RecordQueue(OriginPartition origin, PartitionProblems problems, long nowNanos, Runnable onEntry) {
+        this.origin = origin;
+        this.problems = problems;
+        this.onEntry = onEntry;
+        receivedAllNanos = nowNanos;
+        copiedAllNanos = nowNanos;
+    }
+
+    @Override
+    public void onStart(OriginPosition start) {
+        originEndOffset = start.offset();
+        if (position != null && !position.topicId().equals(start.topicId())) {
+            problems.reportOriginRecreated(position, start);
+        }
+        addEntry(new Discontinuity(start, false));
+    }
+
+    @Override
+    public void onBlock(RecordBlock block) {
+        size += block.size();
+        originEndOffset = block.endOffset();
+        addEntry(new Records(block));
+    }
+
+    @Override
+    public void onRecordsLost(long firstLostOffset, OriginPosition nextPosition) {
+        problems.reportRecordsLost(firstLostOffset, nextPosition.offset());
+        addEntry(new Discontinuity(nextPosition, true));
+    }
+
+    @Override
+    public void onDivergence(long previousOffset, OriginPosition divergence) {
+        problems.reportDivergence(divergence.offset(), previousOffset);
+        originEndOffset = divergence.offset();
+        addEntry(new Discontinuity(divergence, false));
+    }
+
+    /** Subscribes unless there is a subscription, or entries of the previous one remain. */
+    void subscribe(OriginFeed feed, Uuid topicId, StartPosition start) {
+        if (subscription != null || !entries.isEmpty()) {
+            return;
+        }
+        subscribedTopicId = topicId;
+        subscription = position != null && position.topicId().equals(topicId)
+                ? feed.resume(origin, position, this)
+                : feed.start(origin, topicId, position == null ? start : StartPosition.EARLIEST, this);
+    }
+
+    boolean isSubscribedTo(Uuid topicId) {
+        return subscription != null && topicId.equals(subscribedTopicId);
+    }
+
+    /** Ends the subscription and keeps the entries. */
+    void unsubscribe() {
+        if (subscription != null) {
+            receivedAllNanos = subscription.getCaughtUpNanos();
+            subscription.cancel();
+            subscription = null;
+        }
+    }
+
+    /** Ends the subscription and drops the entries. */
+    void clear() {
+        long caughtUpNanos = getCaughtUpNanos();
+        unsubscribe();
+        receivedAllNanos = caughtUpNanos;
+        entries.clear();
+        sampledEntryCount = 0;
+        headRecordIndex = 0;
+        size = 0;
+    }
+
+    /** Continues at {@code resumePosition}. The subscription and the entries are kept if they start there. */
+    void seekTo(@Nullable OriginPosition resumePosition) {
+        if (!Objects.equals(position, resumePosition)) {
+            clear();
+            position = resumePosition;
+        }
+    }
+
+    /** Records and removes the leading entries that have no records left, and returns whether records follow. */
+    boolean advanceToRecords(PartitionRecorder recorder) {
+        for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
+            if (entry instanceof Records records) {
+                if (headRecordIndex < records.block().records().size()) {
+                    return true;
+                }
+                position = records.block().nextPosition();
+                recorder.recordProgress(position);
+            } else if (entry instanceof Discontinuity discontinuity) {
+                position = discontinuity.position();
+                if (discontinuity.recordsLost()) {
+                    recorder.recordLoss(position);
+                } else {
+                    recorder.recordStart(position);
+                }
+            }
+            removeHead();
+        }
+        return false;
+    }
+
+    /** Selects the leading records, which stay queued until {@link #acknowledgeRecords}. */
+    RecordSelection selectRecords(int maxSize) {
+        RecordSelection selection = new RecordSelection(maxSize);
+        int firstIndex = headRecordIndex;
+        for (Entry entry : entries) {
+            if (!(entry instanceof Records records && selection.addRecords(records.block(), firstIndex))) {
+                break;
+            }
+            firstIndex = 0;
+        }
+        return selection;
+    }
+
+    /** Records and removes {@code recordCount} leading records, which the copy holds from {@code baseOffset} on. */
+    void acknowledgeRecords(int recordCount, long baseOffset, PartitionRecorder recorder, FlowCounters counters) {
+        int acknowledgedCount = 0;
+        while (acknowledgedCount < recordCount) {
+            RecordBlock block = ((Records) entries.element()).block();
+            if (headRecordIndex == block.records().size()) {
+                removeHead();
+                continue;
+            }
+            OriginRecord record = block.records().get(headRecordIndex++);
+            recorder.recordAppend(baseOffset + acknowledgedCount++, record.leaderEpoch(), record.offset());
+            counters.addRecord(record);
+            if (acknowledgedCount == recordCount) {
+                position =
+                        new OriginPosition(block.nextPosition().topicId(), record.leaderEpoch(), record.offset() + 1);
+            }
+        }
+    }
+
+    boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
+    /** Returns the flow-control size of the entries in bytes. */
+    long getSize() {
+        return size;
+    }
+
+    /** Returns the origin offset of the next record to append, or -1 if it is unknown. */
+    long getNextOffset() {
+        if (entries.peek() instanceof Records records
+                && headRecordIndex < records.block().records().size()) {
+            return records.block().records().get(headRecordIndex).offset();
+        }
+        return position == null ? -1 : position.offset();
+    }
+
+    long getBacklogRecords() {
+        return position == null ? 0 : Math.max(0, originEndOffset - position.offset());
+    }
+
+    /** Returns the latest time for which everything then readable at the origin is known to have been appended. */
+    long getCaughtUpNanos() {
+        return entries.isEmpty() ? getReceivedAllNanos() : copiedAllNanos;
+    }
+
+    private long getReceivedAllNanos() {
+        return subscription == null ? receivedAllNanos : subscription.getCaughtUpNanos();
+    }
+
+    private void addEntry(Entry entry) {
+        if (entries.isEmpty()) {
+            copiedAllNanos = getReceivedAllNanos();
+        }
+        entries.add(entry);
+        onEntry.run();
+    }
+
+    private void removeHead() {
+        // A busy partition's queue is never empty, so a sample takes effect once the entries before it are appended.
+        if (sampledEntryCount == 0) {
+            sampledEntryCount = entries.size();
+            sampledReceivedAllNanos = getReceivedAllNanos();
+        }
+        if (--sampledEntryCount == 0) {
+            copiedAllNanos = sampledReceivedAllNanos;
+        }
+        headRecordIndex = 0;
+        if (entries.remove() instanceof Records records) {
+            size -= records.block().size();
+            if (subscription != null) {
+                subscription.releaseCredit(records.block().size());
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+
+/** The consecutive records that will form one batch. */
+final class RecordSelection {
+    private static final String NO_CODEC = "none";
+    /** Key, value and their lengths, plus one byte each by which the header count and record length can grow. */
+    private static final int ORIGIN_HEADER_SIZE = OriginHeader.KEY.length() + OriginHeader.SIZE + 4;
+
+    private final List<OriginRecord> records = new ArrayList<>();
+    private final int maxSize;
+    private Uuid topicId = Uuid.ZERO_UUID;
+    private String codec = NO_CODEC;
+    private int size = ProduceBatch.HEADER_SIZE;
+    private long maxTimestamp = -1;
+
+    /** Creates a selection of up to {@code maxSize} bytes before compression, or of one larger record. */
+    RecordSelection(int maxSize) {
+        this.maxSize = maxSize;
+    }
+
+    /** Adds the records of {@code block} from {@code firstIndex} on, and returns whether all of them fit. */
+    boolean addRecords(RecordBlock block, int firstIndex) {
+        topicId = block.nextPosition().topicId();
+        for (int index = firstIndex; index < block.records().size(); index++) {
+            OriginRecord record = block.records().get(index);
+            int recordSize =
+                    ProduceBatch.getMaxRecordSize(record.key(), record.value(), record.headers()) + ORIGIN_HEADER_SIZE;
+            if (recordSize > maxSize - size && !records.isEmpty()) {
+                return false;
+            }
+            // Ending the batch at each change of codec would cost a round trip per batch of interleaved producers.
+            if (codec.equals(NO_CODEC)) {
+                codec = block.codec();
+            }
+            records.add(record);
+            size += recordSize;
+            maxTimestamp = Math.max(maxTimestamp, record.timestamp());
+        }
+        return true;
+    }
+
+    /** Returns an upper bound of the batch's size before compression. */
+    int getSize() {
+        return size;
+    }
+
+    int getRecordCount() {
+        return records.size();
+    }
+
+    long getMaxTimestamp() {
+        return maxTimestamp;
+    }
+
+    /** Encodes the records, each with its origin coordinates as an additional last header. */
+    ProduceBatch encodeBatch(ProducerIdentity producer, int baseSequence) {
+        ProduceBatch.Builder batch = new ProduceBatch.Builder(producer, baseSequence, codec, size);
+        for (OriginRecord record : records) {
+            Header[] headers = Arrays.copyOf(record.headers(), record.headers().length + 1, Header[].class);
+            headers[headers.length - 1] = new RecordHeader(
+                    OriginHeader.KEY, new OriginHeader(topicId, record.leaderEpoch(), record.offset()).encode());
+            batch.addRecord(record.timestamp(), record.key(), record.value(), headers);
+        }
+        return batch.build();
+    }
+}

@@ -1,0 +1,84 @@
+package io.sitemirror.worker.sink;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.feed.LinkFeed;
+import io.sitemirror.worker.kafka.BrokerTransactionClient;
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.offsetsync.SyncRecorder;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.FlowStatus;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's sink: one thread that copies the shards assigned to the worker, from all origins. Thread-safe. */
+public final class Sink implements AutoCloseable {
+    /** Cursors exist only while a partition is being fenced or verified, so frequent fetches cost little. */
+    private static final Duration FETCH_INTERVAL = Duration.ofMillis(10);
+
+    private final KafkaEventLoop eventLoop;
+    private volatile @Nullable SinkTask task;
+    private @Nullable LinkFeed feed;
+
+    private Sink(KafkaEventLoop eventLoop) {
+        this.eventLoop = eventLoop;
+    }
+
+    /** Starts the sink without blocking. {@code createRecorder} runs on the sink's thread. */
+    public static Sink start(
+            String site,
+            ObservableValue<MirrorConfig> config,
+            KafkaClients clients,
+            Transport transport,
+            Membership membership,
+            ObservableValue<TopicCatalog> catalog,
+            BiFunction<Scheduler, LogReader, SyncRecorder> createRecorder,
+            ProblemRegistry problems) {
+        KafkaEventLoop eventLoop = clients.startEventLoop("sink");
+        Sink sink = new Sink(eventLoop);
+        eventLoop.execute(() -> {
+            LogReader reader = new BrokerLogReader(eventLoop, FETCH_INTERVAL);
+            LinkFeed feed = LinkFeed.start(site, eventLoop, transport, membership.getAssignments(), problems);
+            SinkContext context = new SinkContext(
+                    eventLoop,
+                    new BrokerProduceClient(eventLoop),
+                    new BrokerTransactionClient(eventLoop),
+                    reader,
+                    feed,
+                    createRecorder.apply(eventLoop, reader),
+                    membership,
+                    problems);
+            sink.feed = feed;
+            sink.task = new SinkTask(site, context, config, catalog);
+        });
+        return sink;
+    }
+
+    /** Returns this worker's share of each flow into the site, at most half a second old. */
+    public List<FlowStatus> getStatus() {
+        SinkTask startedTask = task;
+        return startedTask == null ? List.of() : startedTask.getStatus();
+    }
+
+    /** Stops at once. The next owner's fence resolves the batches that are in flight. */
+    @Override
+    public void close() {
+        eventLoop.execute(() -> {
+            requireNonNull(task).close();
+            requireNonNull(feed).close();
+        });
+        eventLoop.close();
+    }
+}

@@ -1,0 +1,31 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.feed.OriginFeed;
+import io.sitemirror.worker.kafka.TransactionClient;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.produce.ProduceClient;
+import io.sitemirror.worker.offsetsync.SyncRecorder;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
+import java.time.Duration;
+
+/** The I/O of a sink. The Kafka clients, {@code feed} and {@code syncs} call back on {@code scheduler}. */
+record SinkContext(
+        Scheduler scheduler,
+        ProduceClient producer,
+        TransactionClient transactions,
+        LogReader reader,
+        OriginFeed feed,
+        SyncRecorder syncs,
+        Membership membership,
+        ProblemRegistry problems) {
+
+    /**
+     * Returns both the age up to which a timestamp counts as recent and the interval between keep-alive markers. Their
+     * sum is half of the producer expiration; the other half is slack for clock skew and missed markers.
+     */
+    Duration getRenewalInterval() {
+        return Duration.ofMillis(producer.getProducerExpirationMs() / 4);
+    }
+}

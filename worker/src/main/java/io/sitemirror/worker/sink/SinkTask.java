@@ -1,0 +1,181 @@
+package io.sitemirror.worker.sink;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.config.TopicRule;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.FlowStatus;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+
+/** Keeps this worker's shard writers in line with the assignment, the topic catalog and the configuration. */
+final class SinkTask {
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+    /** Stalled partitions together keep at most this much of the feed's flow-control window. */
+    private static final long MAX_STALLED_SIZE = 16 * 1024 * 1024;
+
+    private final Map<ShardId, ShardWriter> shards = new LinkedHashMap<>();
+    private final Map<String, FlowCounters> countersByOrigin = new TreeMap<>();
+    private final Map<String, Integer> initialPartitionCounts = new HashMap<>();
+    private final String site;
+    private final SinkContext context;
+    private final ObservableValue<MirrorConfig> config;
+    private final ObservableValue<TopicCatalog> catalog;
+    private final AppendScheduler appendScheduler;
+    private final List<Cancellable> subscriptions;
+    private volatile List<FlowStatus> status = List.of();
+
+    SinkTask(
+            String site,
+            SinkContext context,
+            ObservableValue<MirrorConfig> config,
+            ObservableValue<TopicCatalog> catalog) {
+        this.site = site;
+        this.context = context;
+        this.config = config;
+        this.catalog = catalog;
+        Scheduler scheduler = context.scheduler();
+        appendScheduler = new AppendScheduler(scheduler);
+        subscriptions = List.of(
+                config.subscribe(scheduler, unused -> reconcileShards()),
+                catalog.subscribe(scheduler, unused -> reconcileShards()),
+                context.membership().getAssignments().subscribe(scheduler, unused -> reconcileShards()),
+                scheduler.scheduleRepeatedly(MAINTENANCE_INTERVAL, this::runMaintenance));
+    }
+
+    /** Returns the flows as of the last maintenance. Thread-safe. */
+    List<FlowStatus> getStatus() {
+        return status;
+    }
+
+    void close() {
+        subscriptions.forEach(Cancellable::cancel);
+        shards.values().forEach(ShardWriter::close);
+    }
+
+    private void reconcileShards() {
+        SiteAssignment assignment = context.membership().getAssignments().get().get(site);
+        TopicCatalog topics = catalog.get();
+        if (assignment == null || !topics.loaded()) {
+            return;
+        }
+        assignment.sinkOwners().keySet().forEach(this::getCounters);
+        initialPartitionCounts.keySet().retainAll(topics.remoteTopics().keySet());
+        Map<ShardId, Map<TopicPartition, CopySettings>> ownedPartitions = new LinkedHashMap<>();
+        topics.remoteTopics().values().forEach(topic -> addOwnedPartitions(topic, assignment, ownedPartitions));
+        for (ShardId shard : List.copyOf(shards.keySet())) {
+            if (!ownedPartitions.containsKey(shard)) {
+                requireNonNull(shards.remove(shard)).close();
+            }
+        }
+        ownedPartitions.forEach((shard, partitions) -> shards.computeIfAbsent(
+                        shard, unused -> new ShardWriter(context, appendScheduler, getCounters(shard.origin()), shard))
+                .updatePartitions(partitions));
+    }
+
+    private void addOwnedPartitions(
+            RemoteTopic topic,
+            SiteAssignment assignment,
+            Map<ShardId, Map<TopicPartition, CopySettings>> ownedPartitions) {
+        OriginTopic origin = topic.origin();
+        int shardCount =
+                assignment.sinkOwners().getOrDefault(origin.site(), List.of()).size();
+        if (shardCount == 0) {
+            return;
+        }
+        TopicRule rule = config.get().topics().getRule(origin.name());
+        CopySettings settings = CopySettings.create(topic, rule.paused(), rule.start());
+        // A partition that is added to a mirrored topic has no history to skip.
+        CopySettings addedPartitionSettings = CopySettings.create(topic, rule.paused(), StartPosition.EARLIEST);
+        int initialPartitionCount =
+                initialPartitionCounts.computeIfAbsent(topic.name(), unused -> topic.partitionCount());
+        for (int index = 0; index < topic.partitionCount(); index++) {
+            ShardId shard = new ShardId(origin.site(), SiteAssignment.getShard(origin.name(), index, shardCount));
+            if (shard.isOwnedBy(context.membership().getSelf(), assignment)) {
+                ownedPartitions
+                        .computeIfAbsent(shard, unused -> new LinkedHashMap<>())
+                        .put(
+                                new TopicPartition(topic.name(), index),
+                                index < initialPartitionCount ? settings : addedPartitionSettings);
+            }
+        }
+    }
+
+    private FlowCounters getCounters(String origin) {
+        return countersByOrigin.computeIfAbsent(origin, unused -> new FlowCounters());
+    }
+
+    private void runMaintenance() {
+        long nowNanos = context.scheduler().getNanoTime();
+        Duration renewalInterval = context.getRenewalInterval();
+        long stalledSize = 0;
+        for (ShardWriter shard : shards.values()) {
+            shard.runMaintenance(nowNanos, renewalInterval);
+            for (PartitionWriter partition : shard.getPartitions()) {
+                long size = partition.isStalled(nowNanos) ? partition.getQueue().getSize() : 0;
+                if (stalledSize + size > MAX_STALLED_SIZE) {
+                    partition.dropQueue();
+                } else {
+                    stalledSize += size;
+                }
+            }
+        }
+        status = countersByOrigin.keySet().stream()
+                .filter(config.get().sites()::containsKey)
+                .map(origin -> summarizeFlow(origin, nowNanos))
+                .toList();
+    }
+
+    /** Summarizes the partitions that should be copied. Paused ones count only towards the retention margin. */
+    private FlowStatus summarizeFlow(String origin, long nowNanos) {
+        int partitionCount = 0;
+        int activeCount = 0;
+        int blockedCount = 0;
+        long backlogRecords = 0;
+        long maxLagMs = 0;
+        long retentionMarginMs = Long.MAX_VALUE;
+        for (Map.Entry<ShardId, ShardWriter> shard : shards.entrySet()) {
+            if (!shard.getKey().origin().equals(origin)) {
+                continue;
+            }
+            for (PartitionWriter partition : shard.getValue().getPartitions()) {
+                CopySettings settings = partition.getSettings();
+                long lagMs = Math.max(0, nowNanos - partition.getQueue().getCaughtUpNanos()) / 1_000_000;
+                if (settings.retentionMs() != Long.MAX_VALUE && (partition.isEnabled() || settings.paused())) {
+                    retentionMarginMs = Math.min(retentionMarginMs, settings.retentionMs() - lagMs);
+                }
+                if (partition.isEnabled()) {
+                    partitionCount++;
+                    activeCount += partition.isActive() ? 1 : 0;
+                    blockedCount += partition.isBlocked() ? 1 : 0;
+                    backlogRecords += partition.getQueue().getBacklogRecords();
+                    maxLagMs = Math.max(maxLagMs, lagMs);
+                }
+            }
+        }
+        FlowCounters counters = getCounters(origin);
+        return new FlowStatus(
+                origin,
+                partitionCount,
+                activeCount,
+                blockedCount,
+                counters.getRecordCount(),
+                counters.getByteCount(),
+                backlogRecords,
+                maxLagMs,
+                retentionMarginMs);
+    }
+}

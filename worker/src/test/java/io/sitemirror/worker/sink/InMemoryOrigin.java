@@ -1,0 +1,184 @@
+package io.sitemirror.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.feed.FeedListener;
+import io.sitemirror.worker.feed.FeedSubscription;
+import io.sitemirror.worker.feed.OriginFeed;
+import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
+
+/** The topic {@code orders} of the site {@code north}, with a gap after every fifth record. Thread-safe. */
+final class InMemoryOrigin {
+    static final String SITE = "north";
+    private static final int MAX_BLOCK_RECORD_COUNT = 7;
+
+    private final Map<Integer, List<OriginRecord>> recordsByPartition = new HashMap<>();
+    private final Set<Subscription> subscriptions = new LinkedHashSet<>();
+    private Uuid topicId = new Uuid(1, 1);
+    private String codec = "none";
+    private int subscribeCount;
+
+    synchronized Uuid getTopicId() {
+        return topicId;
+    }
+
+    synchronized void setCodec(String newCodec) {
+        codec = newCodec;
+    }
+
+    synchronized void recreateTopic() {
+        topicId = new Uuid(1, topicId.getLeastSignificantBits() + 1);
+        recordsByPartition.clear();
+    }
+
+    synchronized List<OriginRecord> getRecords(int partition) {
+        return recordsByPartition.computeIfAbsent(partition, unused -> new ArrayList<>());
+    }
+
+    synchronized int getSubscribeCount() {
+        return subscribeCount;
+    }
+
+    synchronized long getOutstandingCredit() {
+        return subscriptions.stream()
+                .mapToLong(subscription -> subscription.credit)
+                .sum();
+    }
+
+    void appendRecord(int partition, long timestamp, int valueSize) {
+        appendRecord(partition, timestamp, null, ByteBuffer.allocate(valueSize));
+    }
+
+    synchronized void appendRecord(int partition, long timestamp, ByteBuffer key, ByteBuffer value, Header... headers) {
+        List<OriginRecord> records = getRecords(partition);
+        records.add(new OriginRecord(records.size() + records.size() / 5L, 3, timestamp, key, value, headers));
+        subscriptions.stream()
+                .filter(subscription -> subscription.partition == partition)
+                .forEach(Subscription::scheduleDelivery);
+    }
+
+    /** Returns a catalog with this topic's copy as its only topic. */
+    synchronized TopicCatalog createCatalog(String copyName, Uuid copyId, int partitionCount, int maxMessageBytes) {
+        OriginTopic origin = new OriginTopic(SITE, "orders", topicId, partitionCount, Map.of("retention.ms", "60000"));
+        return new TopicCatalog(
+                true,
+                Map.of(),
+                Map.of(copyName, new RemoteTopic(origin, copyName, copyId, partitionCount, maxMessageBytes, true)),
+                Map.of());
+    }
+
+    OriginFeed createFeed(Scheduler scheduler) {
+        return new OriginFeed() {
+            @Override
+            public FeedSubscription resume(OriginPartition partition, OriginPosition position, FeedListener listener) {
+                return addSubscription(new Subscription(scheduler, partition.partition(), position, listener, true));
+            }
+
+            @Override
+            public FeedSubscription start(
+                    OriginPartition partition, Uuid id, StartPosition start, FeedListener listener) {
+                List<OriginRecord> records = getRecords(partition.partition());
+                long offset = start.equals(StartPosition.LATEST) && !records.isEmpty()
+                        ? records.get(records.size() - 1).offset() + 1
+                        : 0;
+                return addSubscription(new Subscription(
+                        scheduler, partition.partition(), new OriginPosition(id, -1, offset), listener, false));
+            }
+        };
+    }
+
+    private synchronized Subscription addSubscription(Subscription subscription) {
+        subscribeCount++;
+        subscriptions.add(subscription);
+        subscription.scheduleDelivery();
+        return subscription;
+    }
+
+    private final class Subscription implements FeedSubscription {
+        private final Scheduler scheduler;
+        private final int partition;
+        private final FeedListener listener;
+        private OriginPosition position;
+        private boolean started;
+        private long credit;
+
+        Subscription(
+                Scheduler scheduler, int partition, OriginPosition position, FeedListener listener, boolean started) {
+            this.scheduler = scheduler;
+            this.partition = partition;
+            this.position = position;
+            this.listener = listener;
+            this.started = started;
+        }
+
+        @Override
+        public void releaseCredit(int size) {
+            credit -= size;
+            assertThat(credit).as("outstanding credit").isNotNegative();
+        }
+
+        @Override
+        public long getCaughtUpNanos() {
+            return scheduler.getNanoTime();
+        }
+
+        @Override
+        public void cancel() {
+            synchronized (InMemoryOrigin.this) {
+                subscriptions.remove(this);
+            }
+        }
+
+        void scheduleDelivery() {
+            scheduler.execute(() -> {
+                synchronized (InMemoryOrigin.this) {
+                    if (subscriptions.contains(this) && position.topicId().equals(topicId)) {
+                        deliverBlock();
+                    }
+                }
+            });
+        }
+
+        private void deliverBlock() {
+            if (!started) {
+                started = true;
+                listener.onStart(position);
+            }
+            List<OriginRecord> log = getRecords(partition);
+            List<OriginRecord> records = log.stream()
+                    .filter(record -> record.offset() >= position.offset())
+                    .limit(MAX_BLOCK_RECORD_COUNT)
+                    .toList();
+            if (!records.isEmpty()) {
+                OriginRecord last = records.get(records.size() - 1);
+                position = new OriginPosition(topicId, last.leaderEpoch(), last.offset() + 1);
+                int size = records.stream()
+                        .mapToInt(
+                                record -> ProduceBatch.getMaxRecordSize(record.key(), record.value(), record.headers()))
+                        .sum();
+                credit += size;
+                listener.onBlock(new RecordBlock(
+                        records, codec, position, log.get(log.size() - 1).offset() + 1, size));
+                scheduleDelivery();
+            }
+        }
+    }
+}

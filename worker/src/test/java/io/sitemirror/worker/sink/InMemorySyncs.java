@@ -1,0 +1,120 @@
+package io.sitemirror.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.offsetsync.SyncRecorder;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+
+/** Offset syncs that are stored immediately, and that keep every recorded append for comparison with the log. */
+final class InMemorySyncs {
+    private record Progress(long copyEndOffset, OriginPosition position, boolean afterAppend) {}
+
+    private final Map<TopicIdPartition, Progress> progress = new ConcurrentHashMap<>();
+    private final Map<TopicIdPartition, Map<Long, Long>> appends = new ConcurrentHashMap<>();
+
+    /** Returns the recorded origin offsets by copy offset. */
+    Map<Long, Long> getAppends(TopicIdPartition partition) {
+        return appends.computeIfAbsent(partition, unused -> new ConcurrentHashMap<>());
+    }
+
+    SyncRecorder createRecorder(LogReader reader) {
+        return (partition, fenceOffset, fenceLeaderEpoch, onOpen) -> {
+            Recorder recorder = new Recorder(partition, fenceOffset, onOpen);
+            recorder.cursor =
+                    reader.openCursor(partition, LogPosition.ofOffset(0), IsolationLevel.READ_UNCOMMITTED, recorder);
+            return recorder.cursor;
+        };
+    }
+
+    private final class Recorder implements PartitionRecorder, LogListener {
+        private final TopicIdPartition partition;
+        private final Consumer<PartitionRecorder> onOpen;
+        private LogCursor cursor;
+        private OriginPosition position;
+        private long copyEndOffset;
+
+        Recorder(TopicIdPartition partition, long fenceOffset, Consumer<PartitionRecorder> onOpen) {
+            this.partition = partition;
+            this.onOpen = onOpen;
+            copyEndOffset = fenceOffset + 1;
+        }
+
+        @Override
+        public void onChunk(LogChunk chunk) {
+            chunk.batches().stream()
+                    .flatMap(batch -> batch.readRecords().stream())
+                    .filter(record -> record.offset() < copyEndOffset && record.headers().length > 0)
+                    .forEach(record ->
+                            position = SinkFixture.decodeHeader(record).getNextPosition());
+            if (chunk.nextPosition().offset() >= copyEndOffset) {
+                Progress stored = progress.get(partition);
+                if (position == null
+                        && stored != null
+                        && (!stored.afterAppend() || stored.copyEndOffset() <= chunk.logStartOffset())) {
+                    position = stored.position();
+                }
+                cursor.cancel();
+                onOpen.accept(this);
+            }
+        }
+
+        @Override
+        public void onRecordsDeleted(long firstLostOffset, long logStartOffset) {}
+
+        @Override
+        public void onTruncation(long previousOffset, LogPosition divergence) {
+            cursor.cancel();
+        }
+
+        @Override
+        public void onError(KafkaException error) {}
+
+        @Override
+        public OriginPosition getResumePosition() {
+            return position;
+        }
+
+        @Override
+        public void recordStart(OriginPosition start) {
+            progress.put(partition, new Progress(copyEndOffset, start, false));
+        }
+
+        @Override
+        public void recordAppend(long copyOffset, int originLeaderEpoch, long originOffset) {
+            assertThat(copyOffset).isGreaterThanOrEqualTo(copyEndOffset);
+            copyEndOffset = copyOffset + 1;
+            getAppends(partition).put(copyOffset, originOffset);
+        }
+
+        @Override
+        public void recordCopyEnd(long endOffset, int localLeaderEpoch) {
+            assertThat(endOffset).isGreaterThanOrEqualTo(copyEndOffset);
+            copyEndOffset = endOffset;
+        }
+
+        @Override
+        public void recordProgress(OriginPosition nextPosition) {
+            progress.put(partition, new Progress(copyEndOffset, nextPosition, true));
+        }
+
+        @Override
+        public void recordLoss(OriginPosition nextPosition) {
+            recordProgress(nextPosition);
+        }
+
+        @Override
+        public void close() {}
+    }
+}

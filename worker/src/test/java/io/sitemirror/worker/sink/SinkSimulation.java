@@ -1,0 +1,142 @@
+package io.sitemirror.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.sink.SinkFixture.Worker;
+import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.testing.SimulatedLog.Health;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+
+/** One seeded run. Each copy must be a prefix of its origin throughout, and equal to it once the faults have ended. */
+final class SinkSimulation {
+    private static final int PARTITION_COUNT = 4;
+    private static final int SHARD_COUNT = 2;
+    private static final int STEP_COUNT = 120;
+
+    private final List<Worker> workers = new ArrayList<>();
+    private final Random random;
+    private final SinkFixture fixture;
+    private final double oldTimestampProbability;
+
+    SinkSimulation(long seed, Consumer<SinkFixture> customizer) {
+        random = new Random(new SplittableRandom(seed).nextLong());
+        fixture = new SinkFixture(random, PARTITION_COUNT, SHARD_COUNT);
+        oldTimestampProbability = chooseFrom(List.of(0.0, 0.1, 1.0));
+        fixture.cluster.setFaultProbability(chooseFrom(List.of(0.0, 0.02, 0.1)));
+        fixture.cluster.setProducerExpiration(chooseFrom(List.of(Duration.ofSeconds(40), Duration.ofDays(1))));
+        fixture.cluster.getCoordinator().setMarkerLossProbability(chooseFrom(List.of(0.0, 0.2)));
+        if (random.nextInt(5) == 0) {
+            fixture.cluster.getCoordinator().setInitialEpoch(MarkerWriter.FIRST_RESERVED_EPOCH - random.nextInt(4));
+        }
+        customizer.accept(fixture);
+        workers.addAll(List.of(fixture.startOwner(), fixture.startWorker(), fixture.startWorker()));
+    }
+
+    void runFaults() {
+        fixture.simulation.scheduleRepeatedly(Duration.ofMillis(200), fixture.cluster::expireProducers);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            appendRecords();
+            fixture.simulation.advanceTime(Duration.ofNanos(random.nextInt(8_000_000)));
+            injectFault();
+            fixture.advanceMillis(random.nextInt(random.nextBoolean() ? 20 : 800));
+            IntStream.range(0, PARTITION_COUNT).forEach(this::assertCopyIsPrefix);
+        }
+    }
+
+    void runFaultsAndRecovery() {
+        runFaults();
+        fixture.cluster.setFaultProbability(0);
+        fixture.cluster.getCoordinator().setMarkerLossProbability(0);
+        fixture.advanceMillis(45_000);
+        fixture.assertCopiesComplete();
+        assertThat(fixture.origin.getOutstandingCredit()).isZero();
+        assertThat(fixture.problems.getProblems())
+                .filteredOn(problem -> !problem.kind().equals(PartitionProblems.COPY_TRUNCATED))
+                .isEmpty();
+    }
+
+    private void appendRecords() {
+        int partition = random.nextInt(PARTITION_COUNT);
+        long timestamp = random.nextDouble() < oldTimestampProbability
+                ? chooseFrom(List.of(-1L, 1_000L))
+                : fixture.simulation.getCurrentTimeMillis();
+        for (int count = random.nextInt(10) == 0 ? 12 : 1; count > 0; count--) {
+            fixture.origin.appendRecord(partition, timestamp, random.nextInt(100));
+        }
+    }
+
+    private void injectFault() {
+        Worker worker = chooseFrom(workers);
+        SimulatedLog log = fixture.getLog(random.nextInt(PARTITION_COUNT));
+        switch (random.nextInt(40)) {
+            case 0, 1, 2 -> assignShard(random.nextInt(SHARD_COUNT));
+            case 3 -> {
+                worker.process().kill();
+                workers.set(workers.indexOf(worker), fixture.startWorker());
+                reassignShardsOf(worker);
+            }
+            case 4 -> {
+                worker.process().pause();
+                scheduleWithin(5_000, worker.process()::resume);
+                reassignShardsOf(worker);
+            }
+            case 5 -> {
+                log.setHealth(chooseFrom(List.of(Health.LEADERLESS, Health.BELOW_MIN_ISR)));
+                scheduleWithin(3_000, () -> log.setHealth(Health.WRITABLE));
+            }
+            case 6 -> {
+                log.setAppendError(
+                        chooseFrom(List.of(new KafkaStorageException(), new TopicAuthorizationException("Denied."))));
+                scheduleWithin(3_000, () -> log.setAppendError(null));
+            }
+            case 7 -> log.electLeader();
+            case 8 -> log.truncate(log.getEndOffset() - random.nextInt(10));
+            default -> {}
+        }
+    }
+
+    private void reassignShardsOf(Worker worker) {
+        IntStream.range(0, SHARD_COUNT)
+                .filter(shard ->
+                        fixture.owners.get(shard).equals(worker.membership().getSelf()))
+                .forEach(this::assignShard);
+    }
+
+    private void assignShard(int shard) {
+        fixture.owners.set(shard, chooseFrom(workers).membership().getSelf());
+        workers.forEach(worker -> scheduleWithin(random.nextBoolean() ? 10 : 2_000, worker.membership()::refreshView));
+    }
+
+    private void assertCopyIsPrefix(int partition) {
+        List<OriginHeader> copied = fixture.getCopiedHeaders(partition);
+        List<OriginRecord> expected = fixture.origin.getRecords(partition);
+        for (int index = 0; index < copied.size(); index++) {
+            if (index >= expected.size()
+                    || copied.get(index).offset() != expected.get(index).offset()) {
+                throw new AssertionError("Partition %d is not a prefix of its origin at index %d: %s"
+                        .formatted(
+                                partition,
+                                index,
+                                copied.stream().map(OriginHeader::offset).toList()));
+            }
+        }
+    }
+
+    private void scheduleWithin(int maxDelayMs, Runnable task) {
+        fixture.simulation.schedule(Duration.ofMillis(random.nextInt(maxDelayMs)), task);
+    }
+
+    private <T> T chooseFrom(List<T> options) {
+        return options.get(random.nextInt(options.size()));
+    }
+}
