@@ -1,2 +1,2 @@
-/** The configuration file as immutable records, with its reader, its reloading and its generated reference. */
+/** The configuration file as immutable records, with its reader and its reloading. */
 package io.sitemirror.worker.config;

@@ -1,0 +1,166 @@
+package io.sitemirror.worker.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.CheckpointStatus;
+import io.sitemirror.worker.status.FlowStatus;
+import io.sitemirror.worker.status.PeerTraffic;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.status.Table;
+import io.sitemirror.worker.status.WorkerReporter;
+import io.sitemirror.worker.status.WorkerSample;
+import io.sitemirror.worker.testing.Documents;
+import io.sitemirror.worker.testing.ExternalPrograms;
+import io.sitemirror.worker.testing.StaticMembership;
+import io.sitemirror.worker.testing.TestConfigs;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A site with one worker whose components report fixed figures: north is behind, east is dark. */
+class HttpEndpointsIT {
+    private static final WorkerInfo SELF = new WorkerInfo(new HostPort("127.0.0.1", 13), 1);
+    private static final WorkerSample SAMPLE = new WorkerSample(
+            1_000,
+            List.of(new FlowStatus("north", 3_000, 2_999, 1, 7, 7_000, 123_456, 42_000, Long.MAX_VALUE)),
+            List.of(new CheckpointStatus("north", 20, 3, 0, 9, 800, true)),
+            List.of(new PeerTraffic("north", "records", 2, 10, 20)));
+
+    private final ProblemRegistry problems = new ProblemRegistry();
+    private final Membership membership = new StaticMembership("harbor", SELF);
+    private HttpEndpoints endpoints;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        StatusService status = new StatusService(
+                "harbor",
+                new ObservableValue<>(TestConfigs.createThreeSites(
+                        "links: {uplink: {site: harbor, peers: [north, east], budget: 400Mbit}}")),
+                null,
+                membership,
+                new WorkerReporter(() -> SAMPLE, problems));
+        endpoints = HttpEndpoints.start(
+                new HostPort("127.0.0.1", 0),
+                status,
+                groupId -> new Table(List.of("Group"), List.of(List.of(groupId))));
+        problems.report("partition_blocked", "<img src=x>-0", "Too large.", "Raise the limit.");
+    }
+
+    @AfterEach
+    void stopServer() {
+        endpoints.close();
+    }
+
+    @Test
+    void reportsHealthAndReadiness() throws IOException {
+        assertThat(sendRequest("GET /health", "localhost")).startsWith("HTTP/1.1 503");
+
+        membership
+                .getAssignments()
+                .set(Map.of(
+                        "harbor",
+                        new SiteAssignment("harbor", 1, List.of(SELF), SELF, List.of(SELF), Map.of(), List.of(SELF))));
+
+        assertThat(sendRequest("GET /health", "localhost")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /ready", "localhost"))
+                .startsWith("HTTP/1.1 503")
+                .contains("Positions from east are not imported yet.");
+        assertThat(sendRequest("GET /ready?ignore=east", "localhost")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void refusesWritesUnknownPathsAndForeignHostNames() throws IOException {
+        assertThat(sendRequest("POST /status", "localhost")).startsWith("HTTP/1.1 405");
+        assertThat(sendRequest("GET /HttpEndpoints.class", "localhost")).startsWith("HTTP/1.1 404");
+        assertThat(sendRequest("GET /positions", "localhost")).startsWith("HTTP/1.1 400");
+        assertThat(sendRequest("GET /status", "rebound.example")).startsWith("HTTP/1.1 403");
+    }
+
+    @Test
+    void exportsEveryMetricThatAlertsDashboardAndReferenceUse() throws IOException {
+        String metrics = sendRequest("GET /metrics", "localhost");
+
+        assertThat(metrics)
+                .contains("sitemirror_lag_seconds{origin=\"north\",site=\"harbor\"} 42.0")
+                .doesNotContain("img");
+        for (String file : List.of("alerts.yaml", "grafana-dashboard.json")) {
+            assertThat(Documents.findAll(Documents.read(Path.of("monitoring", file)), "(sitemirror_\\w+)"))
+                    .isNotEmpty()
+                    .isSubsetOf(Documents.findAll(metrics, "# HELP (\\w+)"));
+        }
+        StringBuilder table = new StringBuilder("| Metric | Labels | Meaning |\n|---|---|---|\n");
+        for (String help : Documents.findAll(metrics, "# HELP (.*)")) {
+            String[] nameAndText = help.split(" ", 2);
+            String labels =
+                    Documents.findAll(metrics, nameAndText[0] + "\\{(.*)}").get(0);
+            table.append("| `%s` | %s | %s |\n"
+                    .formatted(
+                            nameAndText[0], String.join(", ", Documents.findAll(labels, "(\\w+)=")), nameAndText[1]));
+        }
+        Documents.assertGeneratedSection(Path.of("docs/metrics.md"), table.toString());
+    }
+
+    @Test
+    void alertRulesPassTheirScenarios() throws Exception {
+        assertThat(ExternalPrograms.run(List.of(
+                        "promtool",
+                        "test",
+                        "rules",
+                        Documents.ROOT.resolve("monitoring/alerts-test.yaml").toString())))
+                .contains("SUCCESS");
+    }
+
+    @Test
+    void statusPageRendersFiguresAndNamesAsText(@TempDir Path profileDirectory) throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + profileDirectory,
+                "--virtual-time-budget=3000",
+                "--dump-dom"));
+        if (System.getProperty("user.name").equals("root")) {
+            command.add("--no-sandbox");
+        }
+        command.add("http://127.0.0.1:" + endpoints.getPort() + "/?group=%3Cb%3Ebilling%26x");
+
+        assertThat(ExternalPrograms.run(command))
+                .contains(
+                        "Unreachable: east",
+                        "<td>2,999 of 3,000</td>",
+                        "<td>123,456</td>",
+                        "<td>42.0 s</td>",
+                        "<polyline",
+                        "<meter",
+                        "<td>&lt;img src=x&gt;-0</td>",
+                        "<td>&lt;b&gt;billing&amp;x</td>");
+    }
+
+    private String sendRequest(String requestLine, String host) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), endpoints.getPort())) {
+            socket.getOutputStream()
+                    .write((requestLine + " HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n")
+                            .getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+}

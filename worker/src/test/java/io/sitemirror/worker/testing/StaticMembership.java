@@ -1,0 +1,36 @@
+package io.sitemirror.worker.testing;
+
+import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.runtime.ObservableValue;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** A membership whose assignments the test sets through {@code getAssignments().set(...)}. */
+public final class StaticMembership implements Membership {
+    private final ObservableValue<Map<String, SiteAssignment>> assignments = new ObservableValue<>(Map.of());
+    private final String site;
+    private final WorkerInfo self;
+
+    public StaticMembership(String site, WorkerInfo self) {
+        this.site = site;
+        this.self = self;
+    }
+
+    @Override
+    public WorkerInfo getSelf() {
+        return self;
+    }
+
+    @Override
+    public ObservableValue<Map<String, SiteAssignment>> getAssignments() {
+        return assignments;
+    }
+
+    @Override
+    public void confirmAssignment(Executor executor, Consumer<SiteAssignment> callback) {
+        executor.execute(() -> callback.accept(assignments.get().get(site)));
+    }
+}
