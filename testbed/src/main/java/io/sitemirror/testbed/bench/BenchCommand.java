@@ -1,0 +1,16 @@
+package io.sitemirror.testbed.bench;
+
+import picocli.CommandLine.Command;
+
+/** The parent of the benchmark scenarios. */
+@Command(
+        name = "bench",
+        description = "Run a benchmark at the bixby load and check every promise.",
+        subcommands = {
+            RecoveryBenchmark.class,
+            SteadyBenchmark.class,
+            PositionsBenchmark.class,
+            TakeoverBenchmark.class,
+            DrainBenchmark.class
+        })
+public final class BenchCommand {}

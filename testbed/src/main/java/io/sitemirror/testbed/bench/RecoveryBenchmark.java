@@ -1,0 +1,88 @@
+package io.sitemirror.testbed.bench;
+
+import io.sitemirror.testbed.bench.HarborLink.Direction;
+import io.sitemirror.testbed.launcher.Testbed;
+import io.sitemirror.testbed.load.PayloadEntropy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "recovery",
+        description = "Time from the return of Harbor's link until every copy is within 1 s of its origin.")
+final class RecoveryBenchmark extends Benchmark {
+    private static final int PLOT_MARGIN_MS = 10_000;
+
+    @Option(names = "--outage", paramLabel = "DURATION", description = "Length of the outage. Default: 120s.")
+    Duration outageDuration = Duration.ofMinutes(2);
+
+    @Option(
+            names = "--plot",
+            paramLabel = "FILE",
+            description = "Write an SVG plot of backlog, link rate and checkpoint age.")
+    @Nullable
+    Path plotFile;
+
+    /** Returns the shortest possible recovery, or NaN if the compressed live rate alone fills the budget. */
+    static double computeLimitSeconds(
+            double outageSeconds, double liveRate, double compressionRatio, double budgetRate) {
+        double compressedRate = liveRate / compressionRatio;
+        return compressedRate < budgetRate
+                ? outageSeconds * compressedRate / (budgetRate - compressedRate)
+                : Double.NaN;
+    }
+
+    @Override
+    void prepareOptions() {
+        requireOutageSource();
+        if (plotFile != null && !Files.isDirectory(plotFile.toAbsolutePath().resolveSibling(""))) {
+            throw new IllegalArgumentException("The directory of --plot " + plotFile + " does not exist");
+        }
+    }
+
+    @Override
+    void measure(Experiment experiment, Report report) throws InterruptedException, IOException {
+        Measurement total = new Measurement(experiment);
+        Outage outage = runHarborOutage(experiment, outageDuration);
+        long backlog = experiment.getLastSample().backlog();
+        Measurement recovery = new Measurement(experiment);
+        double recoverySeconds = (experiment.waitUntilCopiesAreCurrent() - outage.endMs()) / 1e3;
+        recovery.stop();
+        total.stop();
+
+        double outageSeconds = (outage.endMs() - outage.beginMs()) / 1e3;
+        double budgetMegabits = options.getBudgetBitsPerSecond() / 1e6;
+        // Each direction of Harbor's link carries two flows, each with one of the three sites' records.
+        double liveMegabits =
+                total.getCounts().payloadBytes() * 8 / 1e6 / total.getSeconds() * options.load.getShardCount() * 2 / 3;
+        double compressionRatio = PayloadEntropy.measureStreamRatio(options.load);
+        double toHarborMegabits = recovery.getMegabitsPerSecond(Direction.TO_HARBOR);
+        double fromHarborMegabits = recovery.getMegabitsPerSecond(Direction.FROM_HARBOR);
+        report.put("outage_s", outageSeconds);
+        report.put("backlog_records", (double) backlog);
+        report.put("recovery_s", recoverySeconds);
+        report.put("recovery_per_outage", recoverySeconds / outageSeconds);
+        report.put(
+                "recovery_limit_s", computeLimitSeconds(outageSeconds, liveMegabits, compressionRatio, budgetMegabits));
+        report.put("payload_compression_ratio", compressionRatio);
+        report.put("budget_mbit_s", budgetMegabits);
+        report.put("link_utilization", (toHarborMegabits + fromHarborMegabits) / 2 / budgetMegabits);
+        report.put("link_utilization_to_harbor", toHarborMegabits / budgetMegabits);
+        report.put("link_utilization_from_harbor", fromHarborMegabits / budgetMegabits);
+        report.put("north_east_lag_p99_ms", recovery.getCopyLagsMs(List.of(Testbed.NORTH, Testbed.EAST), 99));
+        report.put("worker_cores", recovery.getCores(Measurement.WORKERS));
+        report.put("worker_rss_mb", recovery.getMaxWorkerRssMegabytes());
+        report.put("broker_cores", recovery.getCores(Measurement.BROKERS));
+        total.reportLoad(report);
+        if (plotFile != null) {
+            experiment.runFor(Duration.ofMillis(PLOT_MARGIN_MS));
+            Files.writeString(
+                    plotFile, new RecoveryPlot(experiment, outage, outage.beginMs() - PLOT_MARGIN_MS).renderSvg());
+        }
+    }
+}

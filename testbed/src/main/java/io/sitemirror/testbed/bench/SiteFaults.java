@@ -1,0 +1,72 @@
+package io.sitemirror.testbed.bench;
+
+import io.sitemirror.testbed.checker.HistoryChecker;
+import io.sitemirror.testbed.checker.OutageLog.Kind;
+import io.sitemirror.testbed.launcher.Testbed;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+
+/** Injects the faults that suspend promises, and tells the checker. Worker faults suspend none. */
+public final class SiteFaults {
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Experiment experiment;
+    private final Testbed testbed;
+    private final HistoryChecker checker;
+
+    public SiteFaults(Experiment experiment) {
+        this.experiment = experiment;
+        testbed = experiment.getTestbed();
+        checker = experiment.getChecker();
+    }
+
+    public void cutSite(String site) {
+        checker.beginOutage(Kind.LINK, getIndex(site), experiment.getTimeMs());
+        testbed.cutSite(site);
+    }
+
+    /** Returns the time of the link's return. */
+    public int healSite(String site) {
+        int healMs = experiment.getTimeMs();
+        checker.endOutage(Kind.LINK, getIndex(site), healMs);
+        testbed.healSite(site);
+        return healMs;
+    }
+
+    public void stopSite(String site) {
+        checker.beginOutage(Kind.SITE, getIndex(site), experiment.getTimeMs());
+        testbed.stopSite(site);
+    }
+
+    /** The outage ends when the site's brokers serve clients and its workers have started. */
+    public void startSite(String site) {
+        checker.markDelayedRecords(getIndex(site));
+        testbed.startSite(site);
+        checker.endOutage(Kind.SITE, getIndex(site), experiment.getTimeMs());
+    }
+
+    /** Waits until the site's {@code /ready} endpoint reports that it has imported all positions. */
+    public void waitUntilReady(String site) throws InterruptedException {
+        HttpClient client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .build();
+        HttpRequest request = HttpRequest.newBuilder(
+                        testbed.getWorkerHttpUri(site, 0).resolve("/ready"))
+                .timeout(HTTP_TIMEOUT)
+                .build();
+        experiment.waitUntil(
+                request.uri() + " returns 200",
+                READY_TIMEOUT,
+                () -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                        .handle((response, failure) -> failure == null && response.statusCode() == 200)
+                        .join());
+    }
+
+    private int getIndex(String site) {
+        return checker.getSites().indexOf(site);
+    }
+}

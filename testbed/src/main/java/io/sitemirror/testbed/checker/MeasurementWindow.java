@@ -1,0 +1,81 @@
+package io.sitemirror.testbed.checker;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.LongAccumulator;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SynchronizedHistogram;
+
+/** Lag and checkpoint statistics from {@link HistoryChecker#startWindow} until {@link #stop}. */
+public final class MeasurementWindow {
+    private static final int SIGNIFICANT_DIGITS = 3;
+
+    private final RunState run;
+    private final int siteCount;
+    private final Histogram[] copyLagsMs;
+    private final AtomicIntegerArray maxLagsMs;
+    private final Histogram commitAgesMs = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
+    private final LongAccumulator maxPositionAgeMs = new LongAccumulator(Math::max, 0);
+    private final LongAccumulator maxTranslationError = new LongAccumulator(Math::max, 0);
+
+    MeasurementWindow(RunState run, int partitionCount) {
+        this.run = run;
+        siteCount = run.sites.size();
+        copyLagsMs = new Histogram[siteCount * siteCount];
+        Arrays.setAll(copyLagsMs, flow -> new SynchronizedHistogram(SIGNIFICANT_DIGITS));
+        maxLagsMs = new AtomicIntegerArray(partitionCount * siteCount);
+    }
+
+    public void stop() {
+        run.windows.remove(this);
+    }
+
+    /** Returns a percentile of the lag of the probed records of one flow, or NaN if there were none. */
+    public double getCopyLagMs(int origin, int target, double percentile) {
+        return getPercentile(copyLagsMs[origin * siteCount + target], percentile);
+    }
+
+    /** Returns the highest sampled lag of one copy. */
+    public int getMaxLagMs(PartitionHistory partition, int target) {
+        return maxLagsMs.get(partition.getId() * siteCount + target);
+    }
+
+    /** Returns a percentile of the age at which changed positions arrived, or NaN if there were none. */
+    public double getCheckpointAgeMs(double percentile) {
+        return Math.min(getPercentile(commitAgesMs, percentile), (double) getMaxCheckpointAgeMs());
+    }
+
+    /** Returns the highest age of any position, including those that have not arrived. */
+    public long getMaxCheckpointAgeMs() {
+        return maxPositionAgeMs.get();
+    }
+
+    public long getMaxTranslationError() {
+        return maxTranslationError.get();
+    }
+
+    void recordCopyLag(int origin, int target, int lagMs) {
+        copyLagsMs[origin * siteCount + target].recordValue(lagMs);
+    }
+
+    void recordSampledLag(PartitionHistory partition, int target, int lagMs) {
+        maxLagsMs.accumulateAndGet(partition.getId() * siteCount + target, lagMs, Math::max);
+    }
+
+    void recordCommitAge(int ageMs) {
+        commitAgesMs.recordValue(ageMs);
+        recordPositionAge(ageMs);
+    }
+
+    void recordPositionAge(int ageMs) {
+        maxPositionAgeMs.accumulate(ageMs);
+    }
+
+    void recordTranslationError(int recordCount) {
+        maxTranslationError.accumulate(recordCount);
+    }
+
+    private static double getPercentile(Histogram histogram, double percentile) {
+        return histogram.getTotalCount() == 0 ? Double.NaN : (double) histogram.getValueAtPercentile(percentile);
+    }
+}

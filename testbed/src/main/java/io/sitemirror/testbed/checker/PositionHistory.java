@@ -1,0 +1,255 @@
+package io.sitemirror.testbed.checker;
+
+import static io.sitemirror.testbed.checker.HistoryChecker.MAX_CHECKPOINT_AGE_MS;
+import static io.sitemirror.testbed.checker.OutageLog.NEVER;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's commits for one origin partition, and what {@code OffsetFetch} returned at the other sites, as record
+ * counts. The owning {@link GroupHistory} guards it.
+ *
+ * <p>The age of a target's position is the time since it could first have been higher: the latest of the first higher
+ * commit, the end of the last outage and, for a clamped position, the arrival of the next record at the target. A
+ * position is assumed unchanged until the observation that shows the change, so each age is an upper bound.
+ */
+final class PositionHistory {
+    static final int ABSENT = -1;
+
+    private static final int MIN_COMMIT_COUNT = 3;
+    private static final int MAX_COMMIT_COUNT = 32;
+
+    /** A record that reaches the target this soon after a commit does not make the commit count as clamped. */
+    private static final int CLAMP_THRESHOLD_MS = 1_000;
+
+    private static final class Commit {
+        final int recordCount;
+
+        /** {@code NEVER} for a commit that may reach the targets but need not: unacknowledged, or before a move. */
+        int acknowledgedMs = NEVER;
+
+        int pendingSiteMask;
+
+        Commit(int recordCount, int pendingSiteMask) {
+            this.recordCount = recordCount;
+            this.pendingSiteMask = pendingSiteMask;
+        }
+    }
+
+    private final RunState run;
+    private final String groupId;
+    private final PartitionHistory partition;
+    private final List<Commit> commits = new ArrayList<>(MIN_COMMIT_COUNT + 1);
+    private final long[] observedOffsets;
+    private final int[] observedCounts;
+    private int exactSiteMask;
+    private int highestCount;
+
+    PositionHistory(RunState run, String groupId, PartitionHistory partition) {
+        this.run = run;
+        this.groupId = groupId;
+        this.partition = partition;
+        observedOffsets = new long[run.sites.size()];
+        observedCounts = new int[run.sites.size()];
+        Arrays.fill(observedOffsets, ABSENT);
+        Arrays.fill(observedCounts, ABSENT);
+    }
+
+    /** Records a commit before it is sent, and returns whether it changes the position. */
+    boolean recordCommit(int site, int recordCount) {
+        if (!commits.isEmpty() && commits.get(commits.size() - 1).recordCount == recordCount) {
+            return false;
+        }
+        while (commits.size() >= MIN_COMMIT_COUNT
+                && (commits.get(0).pendingSiteMask | commits.get(1).pendingSiteMask) == 0) {
+            commits.remove(0);
+        }
+        if (commits.size() == MAX_COMMIT_COUNT) {
+            // The oldest commits determine the age, and the newest ones are the values that can still arrive.
+            commits.remove(MAX_COMMIT_COUNT / 4);
+        }
+        commits.add(new Commit(recordCount, ((1 << observedCounts.length) - 1) & ~(1 << site)));
+        highestCount = Math.max(highestCount, recordCount);
+        return true;
+    }
+
+    void recordAcknowledgement(int nowMs) {
+        Commit commit = commits.get(commits.size() - 1);
+        if (commit.pendingSiteMask != 0) {
+            commit.acknowledgedMs = Math.min(commit.acknowledgedMs, nowMs);
+        }
+    }
+
+    void recordObservation(int site, long offset, int connectedSinceMs, int nowMs) {
+        int previousCount = observedCounts[site];
+        // Read before the count, which is only a lower bound until the reader has reached the offset.
+        boolean countExact = offset != ABSENT && offset <= partition.getReadOffset(site);
+        updateObservedOffset(site, offset, nowMs);
+        int recordCount = observedCounts[site];
+        checkAge(site, Math.min(previousCount, recordCount), connectedSinceMs, nowMs);
+        for (Commit commit : commits) {
+            if (commit.recordCount <= recordCount) {
+                resolveCommit(commit, site, connectedSinceMs, nowMs);
+            }
+        }
+        if (countExact && (exactSiteMask & (1 << site)) == 0) {
+            measureTranslationError(site, recordCount, connectedSinceMs, nowMs);
+        }
+    }
+
+    /**
+     * Records the position from which the group resumes at {@code site}.
+     *
+     * @param lastExportMs the last time at which the group's previous site could export a commit
+     */
+    void recordMove(int site, long offset, MoveStatistics move, int lastExportMs, int nowMs) {
+        if (offset == ABSENT && observedOffsets[site] == ABSENT && !commits.isEmpty()) {
+            reportMissing(site, nowMs);
+        }
+        updateObservedOffset(site, offset, nowMs);
+        if (offset != ABSENT) {
+            int committedCount = highestCount;
+            partition.lookUpRecordCount(site, offset, recordCount -> {
+                move.skipCount.add(Math.max(0, recordCount - committedCount));
+                move.repeatCount.add(Math.max(0, committedCount - recordCount));
+            });
+            int recordCount = observedCounts[site];
+            Commit commit = findFirstCommitAbove(recordCount);
+            if (commit != null
+                    && lastExportMs - commit.acknowledgedMs > MAX_CHECKPOINT_AGE_MS
+                    && nowMs - partition.getArrivalMs(site, recordCount) > MAX_CHECKPOINT_AGE_MS) {
+                run.violations.add(
+                        ViolationKind.REPEATS_BEYOND_CHECKPOINT,
+                        1,
+                        nowMs,
+                        () -> describeStalePosition(site, recordCount, commit));
+            }
+            // Committing the imported position again is not a change, so the other sites need not receive it.
+            recordCommit(site, Math.min(recordCount, committedCount));
+        }
+        for (Commit commit : commits) {
+            commit.acknowledgedMs = NEVER;
+            commit.pendingSiteMask = 0;
+        }
+    }
+
+    /** Returns whether {@code site} has not shown the latest acknowledged commit. */
+    boolean isPending(int site) {
+        return findFirstCommitAbove(observedCounts[site]) != null;
+    }
+
+    /** Counts the commits that never arrived at {@code site}, with their current age. */
+    void finish(int site, int connectedSinceMs, int nowMs) {
+        checkAge(site, observedCounts[site], connectedSinceMs, nowMs);
+        for (Commit commit : commits) {
+            if (commit.recordCount > observedCounts[site]) {
+                resolveCommit(commit, site, connectedSinceMs, nowMs);
+            }
+        }
+    }
+
+    private void updateObservedOffset(int site, long offset, int nowMs) {
+        observedCounts[site] = offset == ABSENT ? ABSENT : partition.getRecordCountAt(site, offset);
+        if (offset == observedOffsets[site]) {
+            return;
+        }
+        observedOffsets[site] = offset;
+        exactSiteMask &= ~(1 << site);
+        if (offset == ABSENT) {
+            reportMissing(site, nowMs);
+            return;
+        }
+        run.translatedPositionCount.increment();
+        int committedCount = highestCount;
+        partition.lookUpRecordCount(site, offset, recordCount -> {
+            if (recordCount > committedCount) {
+                run.windows.forEach(window -> window.recordTranslationError(recordCount - committedCount));
+                run.violations.add(
+                        ViolationKind.POSITION_SKIPS_RECORDS,
+                        recordCount - committedCount,
+                        nowMs,
+                        () -> describe(site) + " has offset " + offset + ", after " + recordCount
+                                + " records, but committed only " + committedCount);
+            }
+        });
+    }
+
+    private void reportMissing(int site, int nowMs) {
+        run.violations.add(ViolationKind.POSITION_MISSING, 1, nowMs, () -> describe(site) + " has no position");
+    }
+
+    private void checkAge(int site, int recordCount, int connectedSinceMs, int nowMs) {
+        Commit commit = findFirstCommitAbove(recordCount);
+        if (commit == null) {
+            return;
+        }
+        int ageMs = nowMs - getAgeStartMs(commit, site, recordCount, connectedSinceMs);
+        run.recordPositionAge(ageMs);
+        if (ageMs > MAX_CHECKPOINT_AGE_MS) {
+            run.violations.add(
+                    ViolationKind.CHECKPOINT_TOO_OLD,
+                    1,
+                    nowMs,
+                    () -> describeStalePosition(site, recordCount, commit) + "; age " + ageMs + " ms");
+        }
+    }
+
+    private void resolveCommit(Commit commit, int site, int connectedSinceMs, int nowMs) {
+        if ((commit.pendingSiteMask & (1 << site)) == 0) {
+            return;
+        }
+        commit.pendingSiteMask &= ~(1 << site);
+        int ageMs = nowMs - getAgeStartMs(commit, site, commit.recordCount - 1, connectedSinceMs);
+        if (ageMs >= 0) {
+            for (MeasurementWindow window : run.windows) {
+                window.recordCommitAge(ageMs);
+            }
+        }
+    }
+
+    /** Returns since when {@code commit} could have raised the position above {@code recordCount}, or NEVER. */
+    private int getAgeStartMs(Commit commit, int site, int recordCount, int connectedSinceMs) {
+        int startMs = Math.max(commit.acknowledgedMs, connectedSinceMs);
+        int arrivalMs = recordCount == ABSENT ? 0 : partition.getArrivalMs(site, recordCount);
+        return arrivalMs - startMs > CLAMP_THRESHOLD_MS ? arrivalMs : startMs;
+    }
+
+    /** A position that equals no commit is an error unless it can be a clamp to a recent end of the copy. */
+    private void measureTranslationError(int site, int recordCount, int connectedSinceMs, int nowMs) {
+        int distance = recordCount == 0 ? 0 : Math.max(0, highestCount - recordCount);
+        for (Commit commit : commits) {
+            if (commit.recordCount >= recordCount) {
+                distance = Math.min(distance, commit.recordCount - recordCount);
+            }
+        }
+        if (distance == 0) {
+            exactSiteMask |= 1 << site;
+        } else if (nowMs - Math.max(connectedSinceMs, partition.getArrivalMs(site, recordCount))
+                > MAX_CHECKPOINT_AGE_MS) {
+            for (MeasurementWindow window : run.windows) {
+                window.recordTranslationError(distance);
+            }
+        }
+    }
+
+    private @Nullable Commit findFirstCommitAbove(int recordCount) {
+        for (Commit commit : commits) {
+            if (commit.recordCount > recordCount && commit.acknowledgedMs != NEVER) {
+                return commit;
+            }
+        }
+        return null;
+    }
+
+    private String describeStalePosition(int site, int recordCount, Commit commit) {
+        return describe(site) + (recordCount == ABSENT ? " has no position" : " is after " + recordCount + " records")
+                + ", but committed " + commit.recordCount + " at " + commit.acknowledgedMs / 1e3 + " s";
+    }
+
+    private String describe(int site) {
+        return "group " + groupId + " on " + partition.describe(site);
+    }
+}

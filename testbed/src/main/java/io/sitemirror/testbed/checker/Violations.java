@@ -1,0 +1,46 @@
+package io.sitemirror.testbed.checker;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Counts violations and keeps the first examples of each kind. */
+final class Violations {
+    private static final int MAX_EXAMPLES_PER_KIND = 5;
+
+    private final Map<ViolationKind, Long> counts = new EnumMap<>(ViolationKind.class);
+    private final Map<ViolationKind, List<String>> examples = new EnumMap<>(ViolationKind.class);
+
+    synchronized void add(ViolationKind kind, long count, int nowMs, Supplier<String> description) {
+        if (count <= 0) {
+            return;
+        }
+        counts.merge(kind, count, Long::sum);
+        List<String> kindExamples = examples.computeIfAbsent(kind, unused -> new ArrayList<>());
+        if (kindExamples.size() < MAX_EXAMPLES_PER_KIND) {
+            kindExamples.add(String.format(Locale.ROOT, "%s at %.1f s: %s", kind, nowMs / 1e3, description.get()));
+        }
+    }
+
+    synchronized long getTotalCount() {
+        return counts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    synchronized Verdict createVerdict(Promise promise, boolean exercised, String evidence) {
+        Map<ViolationKind, Long> promiseCounts = new EnumMap<>(counts);
+        promiseCounts.keySet().removeIf(kind -> kind.getPromise() != promise);
+        List<String> promiseExamples = promiseCounts.keySet().stream()
+                .flatMap(kind -> examples.getOrDefault(kind, List.of()).stream())
+                .toList();
+        Verdict.Outcome outcome = exercised ? Verdict.Outcome.HELD : Verdict.Outcome.NOT_EXERCISED;
+        return new Verdict(
+                promise,
+                promiseCounts.isEmpty() ? outcome : Verdict.Outcome.VIOLATED,
+                evidence,
+                promiseCounts,
+                promiseExamples);
+    }
+}

@@ -1,0 +1,120 @@
+package io.sitemirror.testbed.demo;
+
+import static io.sitemirror.testbed.launcher.Testbed.EAST;
+import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
+import static io.sitemirror.testbed.launcher.Testbed.NORTH;
+
+import io.sitemirror.testbed.bench.Experiment;
+import io.sitemirror.testbed.bench.ExperimentOptions;
+import io.sitemirror.testbed.bench.Measurement;
+import io.sitemirror.testbed.bench.Report;
+import io.sitemirror.testbed.bench.SiteFaults;
+import io.sitemirror.testbed.checker.MeasurementWindow;
+import io.sitemirror.testbed.launcher.JvmProfile;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs the main job on three local sites: a link outage, a worker crash, a dark site, failover and failback. */
+@Command(
+        name = "demo",
+        description =
+                "Mirror three local sites through a link outage, a worker crash and a site failure, and check every promise. The default --scale is 0.02.")
+public final class DemoCommand implements Callable<Integer> {
+    private static final double DEFAULT_SCALE = 0.02;
+    private static final double MAX_SMALL_JVM_SCALE = 0.05;
+
+    @Mixin
+    ExperimentOptions options = new ExperimentOptions();
+
+    @Option(names = "--outage", paramLabel = "DURATION", description = "Length of Harbor's link outage. Default: 20s.")
+    Duration outageDuration = Duration.ofSeconds(20);
+
+    @Option(
+            names = "--step-interval",
+            paramLabel = "DURATION",
+            description = "Undisturbed time between the steps. Default: 8s.")
+    Duration stepInterval = Duration.ofSeconds(8);
+
+    @Spec
+    CommandSpec spec;
+
+    @Override
+    public Integer call() throws InterruptedException, IOException {
+        options.getLoad().setDefaultScale(DEFAULT_SCALE);
+        options.getLoad().validate();
+
+        if (options.getWorkerCount() < 2) {
+            throw new IllegalArgumentException("demo kills a worker, so it needs --workers 2 or more");
+        }
+        double scale = options.getLoad().getScale();
+        options.setDefaultBudget(
+                Math.round(Math.max(scale, DEFAULT_SCALE) * ExperimentOptions.BIXBY_BUDGET_BITS_PER_SECOND));
+        JvmProfile profile = scale <= MAX_SMALL_JVM_SCALE ? JvmProfile.SMALL : JvmProfile.BENCHMARK;
+        return Experiment.runOnTestbed(options, profile, this::runScenario)
+                .print(spec.commandLine().getOut(), options.isJson());
+    }
+
+    private void runScenario(Experiment experiment, Report report) throws InterruptedException {
+        MeasurementWindow wholeRun = experiment.getChecker().startWindow();
+        report.putFinal("checkpoint_age_max_s", () -> wholeRun.getMaxCheckpointAgeMs() / 1e3);
+        report.putFinal("translation_error_max", () -> (double) wholeRun.getMaxTranslationError());
+        experiment.startLoad(stepInterval, report);
+        Measurement measurement = new Measurement(experiment);
+        SiteFaults faults = new SiteFaults(experiment);
+        runLinkOutage(experiment, faults, report);
+        runSiteOutage(experiment, faults, report);
+        measurement.stop();
+        measurement.reportLoad(report);
+    }
+
+    private void runLinkOutage(Experiment experiment, SiteFaults faults, Report report) throws InterruptedException {
+        experiment.printStep("Cutting Harbor's link for " + outageDuration.toSeconds() + " s; all sites keep writing");
+        faults.cutSite(HARBOR);
+        experiment.runFor(outageDuration);
+        long backlog = experiment.getLastSample().backlog();
+        experiment.printStep(String.format(Locale.ROOT, "Healing the link with a backlog of %,d records", backlog));
+        int healMs = faults.healSite(HARBOR);
+        experiment.waitUntil(
+                "a fifth of the backlog is copied",
+                outageDuration.plusMinutes(1),
+                () -> experiment.getLastSample().backlog() <= 0.8 * backlog);
+        experiment.printStep("Killing one of Harbor's workers during the backlog");
+        experiment.getTestbed().killWorker(HARBOR, 0);
+        double recoverySeconds = (experiment.waitUntilCopiesAreCurrent() - healMs) / 1e3;
+        report.put("recovery_s", recoverySeconds);
+        experiment.printStep(String.format(
+                Locale.ROOT,
+                "All copies are current %.1f s after the link returned; restarting the worker",
+                recoverySeconds));
+        experiment.getTestbed().startWorker(HARBOR, 0);
+        experiment.runFor(stepInterval);
+    }
+
+    private void runSiteOutage(Experiment experiment, SiteFaults faults, Report report) throws InterruptedException {
+        experiment.printStep("Killing all of North");
+        faults.stopSite(NORTH);
+        experiment.printStep("Moving North's consumers to East and Harbor by changing their bootstrap address");
+        report.putMove("failover", experiment.moveGroups(NORTH, List.of(EAST, HARBOR)));
+        experiment.runFor(stepInterval);
+        experiment.printStep("Restarting North");
+        faults.startSite(NORTH);
+        if (experiment.getTestbed().getOptions().replicator().isMirrorMaker()) {
+            // MirrorMaker 2 has no readiness endpoint.
+            experiment.waitUntilCopiesAreCurrent();
+        } else {
+            faults.waitUntilReady(NORTH);
+        }
+        experiment.printStep("North is ready; moving its consumers back");
+        report.putMove("failback", experiment.moveGroups(NORTH, List.of(NORTH)));
+        experiment.waitUntilCopiesAreCurrent();
+        experiment.runFor(stepInterval);
+    }
+}

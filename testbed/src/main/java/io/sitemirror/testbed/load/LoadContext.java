@@ -1,0 +1,77 @@
+package io.sitemirror.testbed.load;
+
+import io.sitemirror.testbed.checker.HistoryChecker;
+import io.sitemirror.testbed.checker.PartitionHistory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** The settings, controls and counters that all clients of one workload share. */
+final class LoadContext {
+    final LoadOptions options;
+    final RunClock clock;
+    final HistoryChecker checker;
+    final LongAdder scheduledRecords = new LongAdder();
+    final LongAdder savedRecords = new LongAdder();
+    final LongAdder payloadBytes = new LongAdder();
+    final LongAdder scheduledCommits = new LongAdder();
+    final LongAdder savedCommits = new LongAdder();
+    final LongAdder changedPositions = new LongAdder();
+
+    volatile boolean closed;
+    volatile boolean finishing;
+    volatile boolean producersPaused;
+    volatile boolean readersPaused;
+    volatile boolean commitsPaused;
+    volatile boolean processingDelaysRemoved;
+    volatile int processingDelayMs;
+
+    private final List<String> bootstrapServers;
+
+    LoadContext(LoadOptions options, Map<String, String> sites, RunClock clock) {
+        this.options = options;
+        this.clock = clock;
+        checker = new HistoryChecker(List.copyOf(sites.keySet()));
+        bootstrapServers = List.copyOf(sites.values());
+    }
+
+    boolean isCommitting(int site) {
+        return !commitsPaused && !checker.getOutages().isDark(site);
+    }
+
+    int getSiteCount() {
+        return bootstrapServers.size();
+    }
+
+    List<PartitionHistory> getPartitionsByOrigin(IntPredicate originFilter) {
+        return checker.getPartitions().stream()
+                .filter(partition -> originFilter.test(partition.getOrigin()))
+                .toList();
+    }
+
+    Map<String, Object> createClientProperties(int site, String name) {
+        Map<String, Object> properties = new HashMap<>();
+        properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers.get(site));
+        properties.put(CommonClientConfigs.CLIENT_ID_CONFIG, options.createName(name, site));
+        properties.put(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
+        properties.put(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
+        properties.put(CommonClientConfigs.RECONNECT_BACKOFF_MAX_MS_CONFIG, 500);
+        properties.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, -1);
+        properties.put(CommonClientConfigs.SEND_BUFFER_CONFIG, -1);
+        return properties;
+    }
+
+    KafkaConsumer<byte[], byte[]> createConsumer(int site, String name, Map<String, Object> overrides) {
+        Map<String, Object> properties = createClientProperties(site, name);
+        properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        properties.putAll(overrides);
+        return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+}

@@ -1,0 +1,115 @@
+package io.sitemirror.testbed.load;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.jspecify.annotations.Nullable;
+
+/** The load's topics, which have the same names at every site. */
+final class LoadTopics {
+    private static final Duration CREATION_TIMEOUT = Duration.ofMinutes(5);
+    private static final int POLL_INTERVAL_MS = 250;
+
+    /** A controller accepts at most 10,000 partitions in one request. */
+    private static final int MAX_TOPICS_PER_REQUEST = 100;
+
+    private static final Map<String, String> COMPACTION_CONFIG = Map.of(
+            TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT,
+            TopicConfig.SEGMENT_MS_CONFIG, "20000",
+            TopicConfig.MIN_CLEANABLE_DIRTY_RATIO_CONFIG, "0.1");
+
+    private final LoadContext context;
+    private final List<SiteClients> sites;
+    private final List<NewTopic> topics = new ArrayList<>();
+
+    /** Adds every origin partition to the checker. */
+    LoadTopics(LoadContext context, List<SiteClients> sites) {
+        this.context = context;
+        this.sites = sites;
+        LoadOptions options = context.options;
+        for (int remaining = options.getPartitionCount();
+                remaining > 0;
+                remaining -= LoadOptions.PARTITIONS_PER_TOPIC) {
+            topics.add(new NewTopic(
+                            options.createName("events", topics.size()),
+                            Optional.of(Math.min(remaining, LoadOptions.PARTITIONS_PER_TOPIC)),
+                            Optional.empty())
+                    .configs(options.isCompacted() ? COMPACTION_CONFIG : Map.of()));
+        }
+        for (int site = 0; site < sites.size(); site++) {
+            for (NewTopic topic : topics) {
+                for (int partition = 0; partition < topic.numPartitions(); partition++) {
+                    context.checker.addPartition(
+                            site, new TopicPartition(topic.name(), partition), options.isCompacted());
+                }
+            }
+        }
+    }
+
+    void createAt(int site) throws InterruptedException {
+        for (int start = 0; start < topics.size(); start += MAX_TOPICS_PER_REQUEST) {
+            List<NewTopic> batch = topics.subList(start, Math.min(topics.size(), start + MAX_TOPICS_PER_REQUEST));
+            getResult(sites.get(site).admin().createTopics(batch).all(), "create topics", site);
+        }
+    }
+
+    /** Waits until the replicator has created the remote topics at {@code site} and every partition has a leader. */
+    void waitUntilReadable(int site) throws InterruptedException {
+        long deadlineMs = context.clock.getTimeMs() + CREATION_TIMEOUT.toMillis();
+        for (String cause = findUnreadableCause(site); cause != null; cause = findUnreadableCause(site)) {
+            if (context.clock.getTimeMs() > deadlineMs) {
+                throw new IllegalStateException(
+                        "The topics at " + context.checker.getSites().get(site) + " are not readable after "
+                                + CREATION_TIMEOUT.toSeconds() + " s: " + cause);
+            }
+            Thread.sleep(POLL_INTERVAL_MS);
+        }
+    }
+
+    Set<String> listNames(int site) throws InterruptedException {
+        return getResult(sites.get(site).admin().listTopics().names(), "list topics", site);
+    }
+
+    private @Nullable String findUnreadableCause(int site) throws InterruptedException {
+        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+        context.checker
+                .getPartitions()
+                .forEach(partition -> request.put(partition.getTopicPartition(site), OffsetSpec.latest()));
+        TreeSet<String> missingTopics = new TreeSet<>();
+        request.keySet().forEach(partition -> missingTopics.add(partition.topic()));
+        missingTopics.removeAll(listNames(site));
+        if (!missingTopics.isEmpty()) {
+            return missingTopics.size() + " topics do not exist, including " + missingTopics.first();
+        }
+        try {
+            sites.get(site).admin().listOffsets(request).all().get();
+            return null;
+        } catch (ExecutionException e) {
+            return String.valueOf(e.getCause());
+        }
+    }
+
+    private <T> T getResult(KafkaFuture<T> future, String operation, int site) throws InterruptedException {
+        try {
+            return future.get();
+        } catch (ExecutionException e) {
+            String advice = e.getCause() instanceof TopicExistsException ? " Use another --prefix." : "";
+            throw new IllegalStateException(
+                    "Cannot " + operation + " at " + context.checker.getSites().get(site) + ": " + e.getMessage()
+                            + advice,
+                    e);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package io.sitemirror.testbed.load;
+
+import io.sitemirror.testbed.checker.HistoryChecker;
+import io.sitemirror.testbed.checker.MoveStatistics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a load against a set of sites and feeds a {@link HistoryChecker}. Call {@link #startRecords},
+ * {@link #startGroups} and {@link #stop} in that order, then {@link HistoryChecker#finish}.
+ */
+public final class Workload implements AutoCloseable {
+    /** What is outstanding counts as lost once nothing has arrived for this long. */
+    private static final int PROGRESS_TIMEOUT_MS = 30_000;
+
+    private static final int POLL_INTERVAL_MS = 200;
+    private static final int PRODUCER_STOP_TIMEOUT_MS = 60_000;
+    private static final int THREAD_STOP_TIMEOUT_MS = 2_000;
+
+    private final LoadContext context;
+    private final List<SiteClients> sites;
+    private final LoadTopics topics;
+    private final GroupPopulation groups;
+    private final List<Thread> threads = new ArrayList<>();
+    private final List<Thread> producerThreads = new ArrayList<>();
+    private final AtomicReference<@Nullable IllegalStateException> clientFailure = new AtomicReference<>();
+
+    /** Connects to {@code bootstrapServers}, whose iteration order defines the site indexes. */
+    public Workload(LoadOptions options, Map<String, String> bootstrapServers, RunClock clock) {
+        LoadContext loadContext = new LoadContext(options, bootstrapServers, clock);
+        context = loadContext;
+        sites = IntStream.range(0, bootstrapServers.size())
+                .mapToObj(site -> SiteClients.connect(loadContext, site))
+                .toList();
+        topics = new LoadTopics(context, sites);
+        groups = new GroupPopulation(context, sites);
+    }
+
+    public HistoryChecker getChecker() {
+        return context.checker;
+    }
+
+    public LoadCounts getCounts() {
+        return new LoadCounts(
+                context.scheduledRecords.sum(),
+                context.savedRecords.sum(),
+                context.payloadBytes.sum(),
+                context.scheduledCommits.sum(),
+                context.savedCommits.sum(),
+                context.changedPositions.sum());
+    }
+
+    /** Creates the topics, waits for their remote topics, and starts the producers and readers. */
+    public void startRecords() throws InterruptedException {
+        for (int site = 0; site < sites.size(); site++) {
+            topics.createAt(site);
+        }
+        for (int site = 0; site < sites.size(); site++) {
+            topics.waitUntilReadable(site);
+        }
+        for (int site = 0; site < sites.size(); site++) {
+            for (LogReader.Mode mode : LogReader.Mode.values()) {
+                startThread("reader-" + site + "-" + mode, new LogReader(context, site, mode));
+            }
+            producerThreads.add(startThread("producer-" + site, new SiteProducer(context, site)));
+        }
+    }
+
+    public void startGroups() {
+        groups.getStockGroups().forEach(group -> startThread("consumer", group));
+        IntStream.range(0, sites.size()).forEach(groups::startAt);
+    }
+
+    public void setProducersPaused(boolean paused) {
+        context.producersPaused = paused;
+    }
+
+    public void setCommitsPaused(boolean paused) {
+        context.commitsPaused = paused;
+    }
+
+    /** Removes the checker's reads from the brokers' load. The readers catch up afterwards; lag is invalid until then. */
+    public void setReadersPaused(boolean paused) {
+        context.readersPaused = paused;
+    }
+
+    /**
+     * Delays the lightweight groups by up to 20 s. After an increase they commit unchanged positions for that long;
+     * after the producers pause, they keep advancing for that long.
+     */
+    public void setProcessingDelay(Duration delay) {
+        context.processingDelayMs = (int) delay.toMillis();
+    }
+
+    /** Lets every group, including the lagging ones, commit the latest records from now on. */
+    public void removeProcessingDelays() {
+        context.processingDelaysRemoved = true;
+    }
+
+    /** Begins to move all groups that started at {@code homeSite} to {@code targetSites}, and returns their number. */
+    public int moveGroups(String homeSite, List<String> targetSites, MoveStatistics move) {
+        List<String> names = context.checker.getSites();
+        return groups.moveGroups(
+                names.indexOf(homeSite),
+                targetSites.stream().map(names::indexOf).toList(),
+                move);
+    }
+
+    /** Throws if a client has ended with an exception. */
+    public void checkClients() {
+        IllegalStateException failure = clientFailure.get();
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    /** Stops the producers, lets every group commit the end of its partitions, and waits for all of it to arrive. */
+    public void stop() throws InterruptedException {
+        context.finishing = true;
+        context.readersPaused = false;
+        removeProcessingDelays();
+        for (Thread thread : producerThreads) {
+            thread.join(PRODUCER_STOP_TIMEOUT_MS);
+            if (thread.isAlive()) {
+                throw new IllegalStateException(
+                        thread.getName() + " is still blocked after " + PRODUCER_STOP_TIMEOUT_MS + " ms");
+            }
+        }
+        if (!context.checker.getGroups().isEmpty()) {
+            Thread.sleep(LoadOptions.COMMIT_INTERVAL_MS + 2L * POLL_INTERVAL_MS);
+        }
+        context.commitsPaused = true;
+        waitForOutstanding();
+        for (int site = 0; site < sites.size(); site++) {
+            context.checker.checkTopicNames(site, topics.listNames(site), context.clock.getTimeMs());
+        }
+    }
+
+    @Override
+    public void close() {
+        context.closed = true;
+        context.finishing = true;
+        sites.forEach(SiteClients::close);
+        try {
+            for (Thread thread : threads) {
+                thread.join(THREAD_STOP_TIMEOUT_MS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        threads.forEach(Thread::interrupt);
+    }
+
+    private void waitForOutstanding() throws InterruptedException {
+        long lowestCount = Long.MAX_VALUE;
+        int lastProgressMs = context.clock.getTimeMs();
+        while (lowestCount > 0 && context.clock.getTimeMs() - lastProgressMs < PROGRESS_TIMEOUT_MS) {
+            Thread.sleep(POLL_INTERVAL_MS);
+            checkClients();
+            long outstandingCount = context.checker.countOutstanding();
+            if (outstandingCount < lowestCount) {
+                lowestCount = outstandingCount;
+                lastProgressMs = context.clock.getTimeMs();
+            }
+        }
+    }
+
+    private Thread startThread(String name, ClientTask task) {
+        Thread thread = new Thread(
+                () -> {
+                    try {
+                        task.run();
+                    } catch (InterruptedException e) {
+                        Thread.currentThread().interrupt();
+                    }
+                },
+                "load-" + name);
+        thread.setUncaughtExceptionHandler((failedThread, failure) -> clientFailure.compareAndSet(
+                null, new IllegalStateException("Client " + name + " failed: " + failure, failure)));
+        thread.setDaemon(true);
+        thread.start();
+        threads.add(thread);
+        return thread;
+    }
+}

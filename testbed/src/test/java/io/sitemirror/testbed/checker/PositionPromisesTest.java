@@ -1,0 +1,214 @@
+package io.sitemirror.testbed.checker;
+
+import static io.sitemirror.testbed.checker.ScriptedHistory.COPY_START;
+import static io.sitemirror.testbed.checker.ScriptedHistory.EAST;
+import static io.sitemirror.testbed.checker.ScriptedHistory.HARBOR;
+import static io.sitemirror.testbed.checker.ScriptedHistory.NORTH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+
+import io.sitemirror.testbed.checker.OutageLog.Kind;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PositionPromisesTest {
+    private final ScriptedHistory history = new ScriptedHistory(false);
+
+    @BeforeEach
+    void copyTenRecordsAndTranslateFirstCommit() {
+        history.writeAndCopyRecords(10);
+        history.commitPosition(2);
+        history.observeTranslations(2);
+        history.nowMs += 20_000;
+    }
+
+    @Test
+    void acceptsAgeAtTheBound() {
+        history.commitPosition(5);
+        history.nowMs += 10_000;
+        history.observeTranslations(5);
+        assertThat(history.finishRun()).isEmpty();
+        assertThat(history.window.getCheckpointAgeMs(99)).isEqualTo(10_000);
+        assertThat(history.window.getMaxTranslationError()).isZero();
+    }
+
+    @Test
+    void measuresAgeFromTheOldestUntranslatedCommit() {
+        history.commitPosition(5);
+        history.nowMs += 9_000;
+        history.commitPosition(6);
+        history.nowMs += 1_001;
+        history.observeTranslations(6);
+        assertThat(history.finishRun()).containsOnlyKeys(ViolationKind.CHECKPOINT_TOO_OLD);
+    }
+
+    @Test
+    void countsPositionThatNeverArrives() {
+        history.commitPosition(5);
+        history.nowMs += 30_000;
+        assertThat(history.finishRun()).containsOnlyKeys(ViolationKind.CHECKPOINT_TOO_OLD);
+        assertThat(history.window.getMaxCheckpointAgeMs()).isEqualTo(30_000);
+    }
+
+    @Test
+    void keepsTheOldestCommitWhenTheHistoryIsFull() {
+        history.writeAndCopyRecords(100);
+        for (int recordCount = 3; recordCount < 103; recordCount++) {
+            history.commitPosition(recordCount);
+            history.nowMs += 5_000;
+        }
+        history.observeTranslations(102);
+        assertThat(history.window.getMaxCheckpointAgeMs()).isEqualTo(500_000);
+    }
+
+    @Test
+    void unacknowledgedCommitMayArriveButNeedNot() {
+        history.group.recordCommit(new int[] {5});
+        history.nowMs += 30_000;
+        history.observeOffset(EAST, COPY_START + 5);
+        assertThat(history.finishRun()).isEmpty();
+    }
+
+    @Test
+    void outageRestartsTheAgeOnlyForItsOwnSite() {
+        history.checker.beginOutage(Kind.LINK, HARBOR, history.nowMs);
+        history.commitPosition(5);
+        history.nowMs += 60_000;
+        history.observeOffset(HARBOR, COPY_START + 2);
+        history.checker.endOutage(Kind.LINK, HARBOR, history.nowMs);
+        history.nowMs += 4_000;
+        history.observeOffset(HARBOR, COPY_START + 5);
+        assertThat(history.window.getMaxCheckpointAgeMs()).isEqualTo(4_000);
+
+        history.observeOffset(EAST, COPY_START + 5);
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.CHECKPOINT_TOO_OLD, 1L));
+    }
+
+    @Test
+    void clampedPositionAgesFromTheArrivalOfTheNextRecord() {
+        history.writeRecords(2);
+        history.commitPosition(12);
+        history.observeTranslations(10);
+        history.nowMs += 60_000;
+        history.observeTranslations(10);
+        history.appendRecords(EAST, 10, 11);
+        history.appendRecords(HARBOR, 10, 11);
+        history.nowMs += 3_000;
+        history.observeOffset(EAST, COPY_START + 12);
+        assertThat(history.window.getMaxCheckpointAgeMs()).isEqualTo(3_000);
+        assertThat(history.window.getMaxTranslationError()).isZero();
+
+        history.nowMs += 8_000;
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.CHECKPOINT_TOO_OLD, 1L));
+    }
+
+    @Test
+    void backlogDoesNotExcusePositionBelowTheEndOfTheCopy() {
+        history.writeRecords(2);
+        history.commitPosition(12);
+        history.nowMs += 11_000;
+        assertThat(history.finishRun()).containsKey(ViolationKind.CHECKPOINT_TOO_OLD);
+    }
+
+    @Test
+    void detectsPositionOverwrittenByOlderCommit() {
+        history.commitPosition(5);
+        history.observeTranslations(5);
+        history.nowMs += 11_000;
+        history.observeTranslations(2);
+        assertThat(history.finishRun()).containsOnlyKeys(ViolationKind.CHECKPOINT_TOO_OLD);
+    }
+
+    @Test
+    void measuresTranslationError() {
+        history.commitPosition(8);
+        history.observeTranslations(5);
+        assertThat(history.window.getMaxTranslationError()).isEqualTo(3);
+    }
+
+    @Test
+    void detectsSkipOfOneRecord() {
+        history.observeOffset(EAST, COPY_START + 3);
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.POSITION_SKIPS_RECORDS, 1L));
+    }
+
+    @Test
+    void detectsSkipOnceTheReaderReachesThePosition() {
+        history.commitPosition(10);
+        history.observeOffset(EAST, COPY_START + 11);
+        history.writeAndCopyRecords(1);
+        history.commitPosition(11);
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.POSITION_SKIPS_RECORDS, 1L));
+    }
+
+    @Test
+    void acceptsPositionAfterTransactionMarker() {
+        history.commitPosition(10);
+        history.observeOffset(EAST, COPY_START + 11);
+        history.partition.recordReadOffset(EAST, COPY_START + 11);
+        assertThat(history.finishRun()).isEmpty();
+    }
+
+    @Test
+    void detectsPositionPastTheEndOffset() {
+        history.partition.checkPositionWithinLog(EAST, 110, 110, 0);
+        history.partition.checkPositionWithinLog(EAST, 111, 110, 0);
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.POSITION_PAST_END, 1L));
+    }
+
+    @Test
+    void detectsPositionThatTheCopyNeverReaches() {
+        history.observeOffset(EAST, COPY_START + 50);
+        assertThat(history.finishRun()).containsOnlyKeys(ViolationKind.POSITION_PAST_END);
+    }
+
+    @Test
+    void detectsRemovedPosition() {
+        history.observeOffset(EAST, GroupHistory.ABSENT);
+        assertThat(history.finishRun()).containsKey(ViolationKind.POSITION_MISSING);
+    }
+
+    @Test
+    void detectsMoveWithoutPosition() {
+        ScriptedHistory untranslated = new ScriptedHistory(false);
+        untranslated.commitPosition(0);
+        untranslated.moveGroup(EAST, GroupHistory.ABSENT);
+        assertThat(untranslated.finishRun()).containsOnlyKeys(ViolationKind.POSITION_MISSING);
+    }
+
+    @Test
+    void countsRepeatsWithinTheLastCheckpoint() {
+        history.commitPosition(5);
+        history.checker.beginOutage(Kind.SITE, NORTH, history.nowMs + 1_000);
+        history.nowMs += 60_000;
+        MoveStatistics move = history.moveGroup(EAST, COPY_START + 2);
+        assertThat(history.finishRun()).isEmpty();
+        assertThat(move.getRepeatCount()).isEqualTo(3);
+        assertThat(move.getSkipCount()).isZero();
+    }
+
+    @Test
+    void detectsFailbackBeforePositionsAreImported() {
+        history.checker.beginOutage(Kind.SITE, NORTH, history.nowMs);
+        history.moveGroup(EAST, COPY_START + 2);
+        history.commitPosition(9);
+        history.nowMs += 30_000;
+        history.checker.endOutage(Kind.SITE, NORTH, history.nowMs);
+        history.moveGroup(NORTH, 2);
+        assertThat(history.finishRun()).containsOnlyKeys(ViolationKind.REPEATS_BEYOND_CHECKPOINT);
+    }
+
+    @Test
+    void countsWhatAConsumerSkipsAndRepeats() {
+        for (int sequence = 0; sequence < 4; sequence++) {
+            history.group.recordReceipt(0, sequence, history.nowMs);
+        }
+        MoveStatistics move = history.moveGroup(EAST, COPY_START + 2);
+        for (int sequence : new int[] {2, 3, 4, 7, 8}) {
+            history.group.recordReceipt(0, sequence, history.nowMs);
+        }
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.CONSUMER_SKIPPED_RECORDS, 3L));
+        assertThat(move.getConsumerRepeatCount()).isEqualTo(2);
+        assertThat(move.getConsumerSkipCount()).isEqualTo(3);
+    }
+}
