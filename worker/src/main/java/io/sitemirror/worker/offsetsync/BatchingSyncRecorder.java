@@ -1,0 +1,158 @@
+package io.sitemirror.worker.offsetsync;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicIdPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the progress of all changed partitions in one batch per {@link #PROGRESS_INTERVAL}, and a partition's
+ * snapshot at a takeover, at a new segment, and within {@link #SNAPSHOT_INTERVAL} of any other change.
+ */
+final class BatchingSyncRecorder implements SyncRecorder {
+    static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
+    static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(10);
+
+    private final Scheduler scheduler;
+    private final LogReader reader;
+    private final SyncStore store;
+    private final ProblemRegistry problems;
+    private final List<OpenPartition> changedPartitions = new ArrayList<>();
+
+    BatchingSyncRecorder(Scheduler scheduler, LogReader reader, SyncStore store, ProblemRegistry problems) {
+        this.scheduler = scheduler;
+        this.reader = reader;
+        this.store = store;
+        this.problems = problems;
+    }
+
+    @Override
+    public Cancellable open(
+            TopicIdPartition partition, long fenceOffset, int fenceLeaderEpoch, Consumer<PartitionRecorder> onOpen) {
+        CopyId copy = CopyId.of(partition);
+        MapRecovery recovery = new MapRecovery(
+                new PartitionReader(scheduler, reader, partition, problems),
+                fenceLeaderEpoch,
+                fenceOffset + 1,
+                builder -> {
+                    OpenPartition opened = new OpenPartition(copy, fenceLeaderEpoch, fenceOffset, builder);
+                    opened.writeSnapshot();
+                    onOpen.accept(opened);
+                });
+        store.runWhenCaughtUp(scheduler, () -> recovery.start(store.getIndex().getMap(copy)));
+        return recovery;
+    }
+
+    private void writeProgress() {
+        List<Map.Entry<CopyId, SyncProgress>> entries = new ArrayList<>(changedPartitions.size());
+        for (OpenPartition partition : changedPartitions) {
+            entries.add(Map.entry(partition.copy, partition.takeProgress()));
+        }
+        changedPartitions.clear();
+        store.writeProgress(entries);
+    }
+
+    private final class OpenPartition implements PartitionRecorder {
+        private final CopyId copy;
+        private final int fenceLeaderEpoch;
+        private final long fenceOffset;
+        private final OffsetMapBuilder builder;
+        private long sequence;
+        private long reportedEndOffset;
+        private boolean progressPending;
+        private @Nullable Cancellable snapshotTimer;
+
+        OpenPartition(CopyId copy, int fenceLeaderEpoch, long fenceOffset, OffsetMapBuilder builder) {
+            this.copy = copy;
+            this.fenceLeaderEpoch = fenceLeaderEpoch;
+            this.fenceOffset = fenceOffset;
+            this.builder = builder;
+            this.reportedEndOffset = fenceOffset;
+        }
+
+        @Override
+        public @Nullable OriginPosition getResumePosition() {
+            return builder.getOriginEnd();
+        }
+
+        @Override
+        public void recordStart(OriginPosition position) {
+            if (!position.equals(builder.getOriginEnd())) {
+                builder.startSegment(position);
+                writeSnapshot();
+            }
+        }
+
+        @Override
+        public void recordAppend(long copyOffset, int originLeaderEpoch, long originOffset) {
+            builder.addRecord(copyOffset, originLeaderEpoch, originOffset);
+        }
+
+        @Override
+        public void recordCopyEnd(long copyEndOffset, int localLeaderEpoch) {
+            builder.advanceCopyEnd(copyEndOffset, localLeaderEpoch);
+            markChanged();
+        }
+
+        @Override
+        public void recordProgress(OriginPosition nextPosition) {
+            if (builder.advanceOriginEnd(nextPosition, false)) {
+                markChanged();
+            }
+        }
+
+        @Override
+        public void recordLoss(OriginPosition nextPosition) {
+            if (builder.advanceOriginEnd(nextPosition, true)) {
+                markChanged();
+            }
+        }
+
+        @Override
+        public void close() {
+            if (snapshotTimer != null) {
+                writeSnapshot();
+            }
+        }
+
+        private void markChanged() {
+            if (!progressPending) {
+                progressPending = true;
+                if (changedPartitions.isEmpty()) {
+                    scheduler.schedule(PROGRESS_INTERVAL, BatchingSyncRecorder.this::writeProgress);
+                }
+                changedPartitions.add(this);
+            }
+            if (snapshotTimer == null) {
+                snapshotTimer = scheduler.schedule(SNAPSHOT_INTERVAL, this::writeSnapshot);
+            }
+        }
+
+        private SyncProgress takeProgress() {
+            progressPending = false;
+            SyncProgress progress = buildNextVersion().getProgressSince(reportedEndOffset);
+            reportedEndOffset = progress.copyEndOffset();
+            return progress;
+        }
+
+        private void writeSnapshot() {
+            if (snapshotTimer != null) {
+                snapshotTimer.cancel();
+                snapshotTimer = null;
+            }
+            store.writeSnapshot(copy, buildNextVersion());
+        }
+
+        private OffsetMap buildNextVersion() {
+            return builder.build(fenceLeaderEpoch, fenceOffset, sequence++);
+        }
+    }
+}

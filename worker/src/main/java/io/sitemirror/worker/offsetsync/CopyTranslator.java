@@ -1,0 +1,144 @@
+package io.sitemirror.worker.offsetsync;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import java.time.Duration;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates for a copy. A stored map is used directly only if its writer confirmed it in the log's current leader
+ * epoch; any other is first validated against the log.
+ */
+final class CopyTranslator extends PartitionTranslator {
+    /** Longer than the delay of progress records, which usually makes the lookup unnecessary. */
+    private static final Duration END_LOOKUP_DELAY = Duration.ofSeconds(2);
+
+    private final HeaderCache headers;
+    private Uuid originTopicId;
+    private OffsetMap storedMap;
+    /** The stored version from which {@code search} was derived. */
+    private @Nullable SyncVersion validatedVersion;
+
+    private @Nullable CopySearch search;
+    private boolean validating;
+
+    CopyTranslator(
+            PartitionReader reader,
+            LeaderEpochs leaderEpochs,
+            HeaderCache.Budget headerBudget,
+            Uuid originTopicId,
+            OffsetMap storedMap,
+            Runnable changeListener) {
+        super(reader, leaderEpochs, END_LOOKUP_DELAY, changeListener);
+        this.headers = new HeaderCache(reader, log, headerBudget, this::onLookupComplete);
+        this.originTopicId = originTopicId;
+        this.storedMap = storedMap;
+    }
+
+    void setOriginTopicId(Uuid topicId) {
+        if (!topicId.equals(originTopicId)) {
+            originTopicId = topicId;
+            onInvalidation();
+        }
+    }
+
+    void setStoredMap(OffsetMap map) {
+        boolean segmentsChanged = !map.segments().equals(storedMap.segments());
+        storedMap = map;
+        // A new epoch may have come with a truncation, which the metadata update then reports to the listener.
+        log.checkLeaderEpoch(map.progress().localLeaderEpoch());
+        if (segmentsChanged) {
+            onInvalidation();
+        } else {
+            onLookupComplete();
+        }
+    }
+
+    @Override
+    void discardDerivedState() {
+        headers.clear();
+        search = null;
+        validatedVersion = null;
+        validating = false;
+    }
+
+    @Override
+    @Nullable
+    OriginPosition findOriginPosition(long offset, int leaderEpoch) {
+        CopySearch currentSearch = getSearch();
+        if (currentSearch == null) {
+            return null;
+        }
+        long readEndOffset = offset;
+        if (leaderEpoch >= 0 && leaderEpoch < log.getLeaderEpoch()) {
+            // The consumer has not read the records that replaced a lost tail.
+            LogPosition epochEnd = log.findEpochEnd(leaderEpoch);
+            if (epochEnd == null) {
+                return null;
+            }
+            readEndOffset = Math.min(offset, epochEnd.offset());
+        }
+        long mappedEndOffset = currentSearch.map().progress().copyEndOffset();
+        long clampedOffset = log.clampToEnd(readEndOffset);
+        if (clampedOffset == LocalLog.PENDING || (clampedOffset == readEndOffset && readEndOffset > mappedEndOffset)) {
+            return null;
+        }
+        return currentSearch.map().segments().isEmpty()
+                ? new OriginPosition(originTopicId, OriginPosition.UNKNOWN_EPOCH, 0)
+                : currentSearch.findOriginPosition(Math.min(clampedOffset, mappedEndOffset));
+    }
+
+    @Override
+    @Nullable
+    LocalPosition findLocalPosition(OriginPosition position) {
+        CopySearch currentSearch = getSearch();
+        return currentSearch == null ? null : currentSearch.findLocalPosition(position, originTopicId);
+    }
+
+    /** Returns a search in the latest validated map, and starts validating the stored map if that is newer. */
+    private @Nullable CopySearch getSearch() {
+        OffsetMap map = storedMap;
+        int storedEpoch = map.progress().localLeaderEpoch();
+        if (storedEpoch > log.getLeaderEpoch()) {
+            log.requestMetadataUpdate();
+            return null;
+        }
+        if (validating || map.getVersion().equals(validatedVersion)) {
+            return search;
+        }
+        if (storedEpoch == log.getLeaderEpoch() || storedEpoch < 0) {
+            useMap(map, map.getVersion());
+        } else {
+            validateMap(map);
+        }
+        return search;
+    }
+
+    private void validateMap(OffsetMap map) {
+        validating = true;
+        SyncVersion version = map.getVersion();
+        // While a writer reports an outdated epoch, each validation continues the previous one.
+        boolean continues = validatedVersion != null && validatedVersion.hasSameSegments(version);
+        new MapRecovery(reader, log.getLeaderEpoch(), map.progress().copyEndOffset(), builder -> {
+                    validating = false;
+                    builder.restoreTrailingProgress(map);
+                    useMap(
+                            builder.build(version.fenceLeaderEpoch(), version.fenceOffset(), version.sequence()),
+                            version);
+                    if (continues) {
+                        onLookupComplete();
+                    } else {
+                        onInvalidation();
+                    }
+                })
+                .start(continues && search != null ? search.map() : map);
+    }
+
+    private void useMap(OffsetMap map, SyncVersion storedVersion) {
+        search = new CopySearch(map, log, headers);
+        validatedVersion = storedVersion;
+        log.advanceEndOffset(map.progress().copyEndOffset());
+    }
+}

@@ -1,0 +1,139 @@
+package io.sitemirror.worker.offsetsync;
+
+import io.sitemirror.client.OriginHeader;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+
+/** The ranges of one copy that its offset map omits and that were read from headers, one window at a time. */
+final class HeaderCache {
+    private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);
+    private static final Comparator<OffsetRange> COPY_ORDER = Comparator.comparingLong(OffsetRange::copyOffset);
+
+    /** Bounds the ranges in all caches of one translator by evicting the oldest window. */
+    static final class Budget {
+        private record Window(HeaderCache cache, OffsetRange first, OffsetRange last, int rangeCount) {}
+
+        private final Queue<Window> windows = new ArrayDeque<>();
+        private final int maxRangeCount;
+        private final int maxWindowRangeCount;
+        private int rangeCount;
+
+        Budget(int maxRangeCount, int maxWindowRangeCount) {
+            this.maxRangeCount = maxRangeCount;
+            this.maxWindowRangeCount = maxWindowRangeCount;
+        }
+
+        private void addWindow(HeaderCache cache, List<OffsetRange> ranges) {
+            windows.add(new Window(cache, ranges.get(0), ranges.get(ranges.size() - 1), ranges.size()));
+            rangeCount += ranges.size();
+            while (rangeCount > maxRangeCount) {
+                Window oldest = windows.remove();
+                rangeCount -= oldest.rangeCount();
+                oldest.cache().getSublist(oldest.first(), oldest.last()).clear();
+                oldest.cache().ranges.trimToSize();
+            }
+        }
+    }
+
+    private final ArrayList<OffsetRange> ranges = new ArrayList<>(0);
+    private final PartitionReader reader;
+    private final LocalLog log;
+    private final Budget budget;
+    private final Runnable onLoaded;
+    private boolean loading;
+
+    HeaderCache(PartitionReader reader, LocalLog log, Budget budget, Runnable onLoaded) {
+        this.reader = reader;
+        this.log = log;
+        this.budget = budget;
+        this.onLoaded = onLoaded;
+    }
+
+    List<OffsetRange> getRanges() {
+        return ranges;
+    }
+
+    /** Discards all ranges. The reader's operations must have been cancelled. */
+    void clear() {
+        ranges.clear();
+        loading = false;
+    }
+
+    /**
+     * Reads the headers around {@code targetOffset}, unless a read is in progress.
+     *
+     * @param minOffset the start of the unmapped offsets
+     * @param next the range that follows the unmapped offsets
+     */
+    void loadWindow(long minOffset, long targetOffset, OffsetRange next) {
+        if (!loading) {
+            loading = true;
+            int margin = budget.maxWindowRangeCount / 8;
+            long startOffset = Math.max(minOffset, targetOffset - margin);
+            reader.scanHeaders(
+                    startOffset,
+                    next.emptyFromOffset(),
+                    log.getLeaderEpoch(),
+                    new WindowLoader(startOffset, targetOffset + margin, next));
+        }
+    }
+
+    /** Returns a view of the ranges that start from {@code first} up to and including {@code last}. */
+    private List<OffsetRange> getSublist(OffsetRange first, OffsetRange last) {
+        int firstIndex = Collections.binarySearch(ranges, first, COPY_ORDER);
+        int lastIndex = Collections.binarySearch(ranges, last, COPY_ORDER);
+        return ranges.subList(firstIndex < 0 ? ~firstIndex : firstIndex, lastIndex < 0 ? ~lastIndex : lastIndex + 1);
+    }
+
+    private void finishLoading() {
+        loading = false;
+        onLoaded.run();
+    }
+
+    private final class WindowLoader implements PartitionReader.HeaderListener {
+        private final RangeAccumulator accumulator;
+        private final long minEndOffset;
+        private final OffsetRange next;
+
+        WindowLoader(long startOffset, long minEndOffset, OffsetRange next) {
+            this.accumulator = new RangeAccumulator(List.of(), startOffset, budget.maxWindowRangeCount);
+            this.minEndOffset = minEndOffset;
+            this.next = next;
+        }
+
+        @Override
+        public boolean onHeader(long copyOffset, OriginHeader header) {
+            accumulator.addRecord(copyOffset, header.leaderEpoch(), header.offset());
+            return accumulator.getRangeCount() < budget.maxWindowRangeCount;
+        }
+
+        @Override
+        public boolean shouldFetch(long nextOffset) {
+            return nextOffset < minEndOffset || accumulator.getRangeCount() == 0;
+        }
+
+        @Override
+        public void onComplete(long nextOffset) {
+            List<OffsetRange> window = new ArrayList<>(accumulator.getRanges());
+            if (nextOffset >= next.emptyFromOffset()) {
+                window.add(next.withEmptyFromOffset(accumulator.getEmptyFromOffset()));
+            }
+            List<OffsetRange> replaced = getSublist(window.get(0), window.get(window.size() - 1));
+            replaced.clear();
+            replaced.addAll(window);
+            budget.addWindow(HeaderCache.this, window);
+            finishLoading();
+        }
+
+        @Override
+        public void onLogChanged() {
+            log.refreshStartOffset();
+            reader.schedule(RETRY_BACKOFF, HeaderCache.this::finishLoading);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.sitemirror.worker.offsetsync;
+
+/**
+ * Records of one origin leader epoch whose offsets are consecutive both in the copy and at the origin.
+ *
+ * @param emptyFromOffset the copy has no record from this offset up to {@code copyOffset}. If the preceding known range
+ *     ends earlier, the offsets between the two are unmapped.
+ */
+record OffsetRange(long emptyFromOffset, long copyOffset, long originOffset, long recordCount, int originLeaderEpoch) {
+    long getCopyEndOffset() {
+        return copyOffset + recordCount;
+    }
+
+    long getOriginEndOffset() {
+        return originOffset + recordCount;
+    }
+
+    long toOriginOffset(long offsetInCopy) {
+        return originOffset + (offsetInCopy - copyOffset);
+    }
+
+    OffsetRange withEmptyFromOffset(long offset) {
+        return new OffsetRange(offset, copyOffset, originOffset, recordCount, originLeaderEpoch);
+    }
+
+    OffsetRange withRecordCount(long count) {
+        return new OffsetRange(emptyFromOffset, copyOffset, originOffset, count, originLeaderEpoch);
+    }
+}

@@ -1,0 +1,183 @@
+package io.sitemirror.worker.offsetsync;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Routes each call to its partition's translator, which is created on first use and removed with its topic. */
+final class SiteTranslator implements OffsetTranslator {
+    static final Duration LOG_START_REFRESH_INTERVAL = Duration.ofSeconds(5);
+
+    private final Scheduler scheduler;
+    private final LogReader reader;
+    private final LeaderEpochs leaderEpochs;
+    private final SyncIndex index;
+    private final ObservableValue<TopicCatalog> catalog;
+    private final HeaderCache.Budget headerBudget;
+    private final ProblemRegistry problems;
+    private final Map<TopicPartition, PartitionTranslator> translators = new HashMap<>();
+    private final Map<CopyId, CopyTranslator> copyTranslators = new HashMap<>();
+    /** Partitions that were queried before the catalog listed them or the index was loaded. */
+    private final Set<TopicPartition> deferredPartitions = new LinkedHashSet<>();
+
+    private final Set<TopicPartition> changedPartitions = new LinkedHashSet<>();
+    private Consumer<TopicPartition> changeListener = partition -> {};
+    private boolean indexLoaded;
+
+    SiteTranslator(
+            Scheduler scheduler,
+            LogReader reader,
+            LeaderEpochs leaderEpochs,
+            SyncStore store,
+            ObservableValue<TopicCatalog> catalog,
+            HeaderCache.Budget headerBudget,
+            ProblemRegistry problems) {
+        this.scheduler = scheduler;
+        this.reader = reader;
+        this.leaderEpochs = leaderEpochs;
+        this.index = store.getIndex();
+        this.catalog = catalog;
+        this.headerBudget = headerBudget;
+        this.problems = problems;
+        scheduler.execute(() -> {
+            leaderEpochs.addUpdateListener(() -> translators.values().forEach(PartitionTranslator::onMetadataUpdate));
+            scheduler.scheduleRepeatedly(
+                    LOG_START_REFRESH_INTERVAL,
+                    () -> translators.values().forEach(translator -> translator.log.refreshStartOffset()));
+        });
+        catalog.subscribe(scheduler, this::applyCatalog);
+        index.addListener(copies -> scheduler.execute(() -> applyStoredMaps(copies)));
+        store.runWhenCaughtUp(scheduler, () -> {
+            indexLoaded = true;
+            notifyDeferredPartitions();
+        });
+    }
+
+    @Override
+    public @Nullable OriginPosition toOrigin(TopicPartition partition, long offset, int leaderEpoch) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? null : translator.toOrigin(offset, leaderEpoch);
+    }
+
+    @Override
+    public @Nullable LocalPosition toLocal(TopicPartition partition, OriginPosition position) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? null : translator.toLocal(position);
+    }
+
+    @Override
+    public void setChangeListener(Consumer<TopicPartition> listener) {
+        changeListener = listener;
+    }
+
+    private @Nullable PartitionTranslator getTranslator(TopicPartition partition) {
+        PartitionTranslator translator = translators.get(partition);
+        return translator == null ? createTranslator(partition) : translator;
+    }
+
+    private @Nullable PartitionTranslator createTranslator(TopicPartition partition) {
+        TopicCatalog topics = catalog.get();
+        RemoteTopic remoteTopic = topics.remoteTopics().get(partition.topic());
+        Uuid topicId = findTopicId(topics, partition.topic());
+        if (topicId == null || (remoteTopic != null && !indexLoaded)) {
+            deferredPartitions.add(partition);
+            return null;
+        }
+        PartitionReader partitionReader =
+                new PartitionReader(scheduler, reader, new TopicIdPartition(topicId, partition), problems);
+        Runnable onChange = () -> scheduleNotification(partition);
+        PartitionTranslator translator;
+        if (remoteTopic == null) {
+            translator = new OriginTranslator(partitionReader, leaderEpochs, onChange);
+        } else {
+            CopyId copy = new CopyId(topicId, partition.partition());
+            CopyTranslator copyTranslator = new CopyTranslator(
+                    partitionReader,
+                    leaderEpochs,
+                    headerBudget,
+                    remoteTopic.origin().topicId(),
+                    index.getMap(copy),
+                    onChange);
+            copyTranslators.put(copy, copyTranslator);
+            translator = copyTranslator;
+        }
+        translators.put(partition, translator);
+        if (!translator.log.updateLeaderEpoch()) {
+            leaderEpochs.requestUpdate();
+        }
+        return translator;
+    }
+
+    private void applyCatalog(TopicCatalog topics) {
+        for (PartitionTranslator translator : List.copyOf(translators.values())) {
+            TopicIdPartition partition = translator.getPartition();
+            RemoteTopic remoteTopic = topics.remoteTopics().get(partition.topic());
+            Uuid topicId = findTopicId(topics, partition.topic());
+            boolean roleChanged = (remoteTopic != null) != (translator instanceof CopyTranslator);
+            if (roleChanged || !partition.topicId().equals(topicId)) {
+                translator.reader.cancelOperations();
+                translators.remove(partition.topicPartition());
+                copyTranslators.remove(CopyId.of(partition));
+                scheduleNotification(partition.topicPartition());
+            } else if (remoteTopic != null && translator instanceof CopyTranslator copyTranslator) {
+                copyTranslator.setOriginTopicId(remoteTopic.origin().topicId());
+            }
+            if (topicId == null) {
+                leaderEpochs.removeTopic(partition.topic());
+            }
+        }
+        notifyDeferredPartitions();
+    }
+
+    private void applyStoredMaps(List<CopyId> copies) {
+        for (CopyId copy : copies) {
+            CopyTranslator translator = copyTranslators.get(copy);
+            if (translator != null) {
+                translator.setStoredMap(index.getMap(copy));
+            }
+        }
+    }
+
+    private void notifyDeferredPartitions() {
+        deferredPartitions.forEach(this::scheduleNotification);
+        deferredPartitions.clear();
+    }
+
+    /** The listener runs in its own task, so it may call this translator. */
+    private void scheduleNotification(TopicPartition partition) {
+        if (changedPartitions.isEmpty()) {
+            scheduler.execute(() -> {
+                List<TopicPartition> partitions = List.copyOf(changedPartitions);
+                changedPartitions.clear();
+                partitions.forEach(changeListener);
+            });
+        }
+        changedPartitions.add(partition);
+    }
+
+    private static @Nullable Uuid findTopicId(TopicCatalog topics, String topic) {
+        RemoteTopic remoteTopic = topics.remoteTopics().get(topic);
+        if (remoteTopic != null) {
+            return remoteTopic.topicId();
+        }
+        OriginTopic originTopic = topics.exportedTopics().get(topic);
+        return originTopic == null ? null : originTopic.topicId();
+    }
+}

@@ -1,0 +1,20 @@
+package io.sitemirror.worker.offsetsync;
+
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import java.util.List;
+
+/**
+ * The part of an {@link OffsetMap} that changes with each append.
+ *
+ * @param localLeaderEpoch the copy's log had the described content in this leader epoch or a later one
+ * @param originEnd the copy is complete up to this position of the last segment's origin topic
+ * @param endsWithLoss whether retention deleted origin records between the last copied record and {@code originEnd}
+ * @param ranges in copy order. Any range may be omitted except the one with the copy's last record.
+ */
+record SyncProgress(
+        SyncVersion version,
+        int localLeaderEpoch,
+        long copyEndOffset,
+        LogPosition originEnd,
+        boolean endsWithLoss,
+        List<OffsetRange> ranges) {}
