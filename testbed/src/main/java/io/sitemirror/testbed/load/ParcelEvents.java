@@ -15,7 +15,7 @@ final class ParcelEvents {
     /** Name and alternative values of each field; # is a random digit, % a hexadecimal digit and @ a capital letter. */
     private static final byte[][][] FIELDS = Stream.of(
                     "type='PARCEL_SCANNED'|'OUT_FOR_DELIVERY'|'ARRIVED_AT_HUB'|'DEPARTED_HUB'|'DELIVERED'|'CUSTOMS_CLEARED'",
-                    "trackingNumber='BX##########@@'",
+                    "trackingNumber='BX#############@@'",
                     "occurredAt='2027-01-08T14:2#:3#.###Z'",
                     "parcelId=" + UUID,
                     "traceId='" + "%".repeat(32) + "'",
