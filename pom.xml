@@ -203,6 +203,10 @@
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <systemPropertyVariables>
+            <!-- Simulations would log every injected fault. -->
+            <org.slf4j.simpleLogger.log.io.sitemirror>error</org.slf4j.simpleLogger.log.io.sitemirror>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -45,7 +45,8 @@ record ConfigNode(Node node, Path file, int lineNumber, String keyPath) {
             String key = normalizeKey.apply(createChild(tuple.getKeyNode(), tuple.getKeyNode(), keyPath)
                     .getText()
                     .strip());
-            if (key.contains(":") || key.contains("=")) {
+            if ((key.contains(":") || key.contains("="))
+                    && tuple.getValueNode().getTag().equals(Tag.NULL)) {
                 // The text after the separator may be a secret.
                 throw createChild(node, tuple.getKeyNode(), keyPath)
                         .createError("expected ': ' (colon and space) after key '" + key.split("[:=]", 2)[0] + "'");

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.preflight;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.topic.InternalTopics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 
 /** Checks the principal's ACLs through authorized operations and requests that change nothing. */
 final class PermissionCheck {
-    private static final String INTERNAL_PREFIX = "__sitemirror.";
+
     private static final String OFFSETS_TOPIC = "__consumer_offsets";
     private static final String PROBE_NAME = "permission-check";
 
@@ -31,9 +32,9 @@ final class PermissionCheck {
 
     void run(Findings findings) throws ExecutionException, InterruptedException {
         requireOperations(topics.getOriginTopics(), AclOperation.READ, AclOperation.DESCRIBE_CONFIGS);
-        requireOperations(findTopics(INTERNAL_PREFIX), AclOperation.READ, AclOperation.WRITE);
+        requireOperations(findTopics(InternalTopics.PREFIX), AclOperation.READ, AclOperation.WRITE);
         requireOperations(findTopics(OFFSETS_TOPIC), AclOperation.READ);
-        requireCreate(INTERNAL_PREFIX);
+        requireCreate(InternalTopics.PREFIX);
         for (String origin : topics.config().getOtherSites(topics.site())) {
             requireOperations(
                     topics.getCopies(origin),
@@ -45,14 +46,15 @@ final class PermissionCheck {
         }
         requireAuthorized(admin.describeTopics(List.of(OFFSETS_TOPIC)).allTopicNames(), "READ on topic", OFFSETS_TOPIC);
         requireAuthorized(
-                admin.describeTransactions(List.of(INTERNAL_PREFIX + PROBE_NAME))
+                admin.describeTransactions(List.of(InternalTopics.PREFIX + PROBE_NAME))
                         .all(),
                 "WRITE on transactional ID prefix",
-                INTERNAL_PREFIX);
+                InternalTopics.PREFIX);
         requireAuthorized(
-                admin.listConsumerGroupOffsets(INTERNAL_PREFIX + PROBE_NAME).all(),
+                admin.listConsumerGroupOffsets(InternalTopics.PREFIX + PROBE_NAME)
+                        .all(),
                 "READ on group prefix",
-                INTERNAL_PREFIX);
+                InternalTopics.PREFIX);
         if (topics.config().groups().isIncluded(PROBE_NAME)) {
             requireAuthorized(admin.listConsumerGroupOffsets(PROBE_NAME).all(), "READ on group", "*");
         }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.preflight;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.topic.TopicNames;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,9 +74,8 @@ public record SiteTopics(MirrorConfig config, String site, List<TopicDescription
 
     List<TopicDescription> getOriginTopics() {
         return topics.stream()
-                .filter(topic -> !topic.name().startsWith("__")
-                        && config.topics().isIncluded(topic.name())
-                        && config.sites().keySet().stream().noneMatch(name -> hasOrigin(topic, name)))
+                .filter(topic ->
+                        TopicNames.findExclusion(config, site, topic.name()).isEmpty())
                 .toList();
     }
 

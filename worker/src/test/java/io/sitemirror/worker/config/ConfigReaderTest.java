@@ -108,6 +108,15 @@ class ConfigReaderTest {
     }
 
     @Test
+    void readsAddressMap() throws IOException {
+        MirrorConfig config =
+                read(EXAMPLE.replace("north:  {", "north: {address-map: {'10.0.0.1:7400': 'gateway:7500'}, "));
+
+        assertThat(config.getSite("north").addressMap())
+                .containsEntry(new HostPort("10.0.0.1", 7400), new HostPort("gateway", 7500));
+    }
+
+    @Test
     void refusesOversizedFile() {
         assertThatThrownBy(() -> read(EXAMPLE + "#".repeat(2 << 20)))
                 .hasMessageContaining("exceeds the limit of 1048576 bytes");

@@ -25,6 +25,7 @@ public final class EmbeddedKafka implements AutoCloseable {
                 .setConfigProp("transaction.state.log.num.partitions", "4")
                 .setConfigProp("transaction.state.log.min.isr", "1")
                 .setConfigProp("group.initial.rebalance.delay.ms", "0")
+                .setConfigProp("producer.id.expiration.check.interval.ms", "100")
                 .setConfigProp("log.index.size.max.bytes", "65536");
         brokerProperties.forEach(builder::setConfigProp);
         try {
