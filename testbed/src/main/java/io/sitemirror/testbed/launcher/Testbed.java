@@ -20,7 +20,13 @@ public interface Testbed extends AutoCloseable {
 
     /** Starts a testbed and returns when it is ready. Its processes end with {@link #close} or with this JVM. */
     static Testbed start(TestbedOptions options) {
-        return java.util.ServiceLoader.load(Testbed.class).findFirst().orElseThrow();
+        return TestbedLauncher.startTestbed(options, false);
+    }
+
+    /** Returns the testbed in {@code directory}, which any process may have started. */
+    static Testbed attach(Path directory) {
+        return TestbedLauncher.attachTestbed(
+                new TestbedDirectory(directory.toAbsolutePath().normalize()));
     }
 
     /** Throws unless {@code site} is one of {@link #SITES}. */
@@ -52,6 +58,11 @@ public interface Testbed extends AutoCloseable {
 
     /** Reverts {@link #cutSite} of {@code site} and every {@link #cutDirection} that names it. */
     void healSite(String site);
+
+    /** Silently drops a worker's traffic to its own brokers. Requires {@link TestbedOptions#workerIsolation}. */
+    void cutWorker(String site, int index);
+
+    void healWorker(String site, int index);
 
     /** Returns the shape of Harbor's link for Harbor, and of the North-East link otherwise. */
     LinkShape getLinkShape(String site);
@@ -86,7 +97,7 @@ public interface Testbed extends AutoCloseable {
     /** Cuts the site's links and sends SIGKILL to all its processes. */
     void stopSite(String site);
 
-    /** Restarts the site's processes with their disks, heals its links and waits until it is ready. */
+    /** Reverts {@link #stopSite} and waits until the site is ready. A {@link #cutSite} stays in effect. */
     void startSite(String site);
 
     /** Returns the cumulative bytes that the shaper carried. */

@@ -20,6 +20,8 @@ public record TestbedOptions(
         Map<String, String> brokerProperties,
         String workerYaml,
         Map<Role, List<String>> jvmOptions,
+        boolean workerIsolation,
+        Map<String, String> mirrorMakerProperties,
         int checkpointTaskCount) {
     public static final String CURRENT_BROKER_VERSION = "4.4.0";
     public static final String OLDEST_BROKER_VERSION = "3.9.1";
@@ -38,6 +40,9 @@ public record TestbedOptions(
                 throw new IllegalArgumentException("broker version must have the form 3.9.1, but is '" + version + "'");
             }
         });
+        if (workerIsolation && replicator.isMirrorMaker()) {
+            throw new IllegalArgumentException("worker-isolation is not available with replicator " + replicator);
+        }
         directory = directory.toAbsolutePath().normalize();
     }
 
@@ -67,10 +72,12 @@ public record TestbedOptions(
         private final Map<String, String> brokerVersions = new HashMap<>();
         private final Map<String, String> brokerProperties = new HashMap<>();
         private final Map<Role, List<String>> jvmOptions = new EnumMap<>(Role.class);
+        private final Map<String, String> mirrorMakerProperties = new HashMap<>();
         private int brokerCount = 1;
         private int workerCount = 2;
         private long budgetBitsPerSecond = 400_000_000;
         private int basePort;
+        private boolean workerIsolation;
         private Replicator replicator = Replicator.SITEMIRROR;
         private JvmProfile jvmProfile = JvmProfile.SMALL;
         private String workerYaml = "";
@@ -143,6 +150,21 @@ public record TestbedOptions(
             return this;
         }
 
+        /**
+         * Routes each worker's broker connections through the shaper, which enables {@link Testbed#cutWorker}. It is off by
+         * default because it adds a proxy to every local request and needs Linux; see journal/link-shaper.md.
+         */
+        public Builder workerIsolation(boolean enabled) {
+            workerIsolation = enabled;
+            return this;
+        }
+
+        /** Overrides a property of MirrorMaker 2's workers and checkpoint connectors. */
+        public Builder mirrorMakerProperty(String name, String value) {
+            mirrorMakerProperties.put(name, value);
+            return this;
+        }
+
         public TestbedOptions build() {
             return new TestbedOptions(
                     directory,
@@ -156,6 +178,8 @@ public record TestbedOptions(
                     Map.copyOf(brokerProperties),
                     workerYaml,
                     Map.copyOf(jvmOptions),
+                    workerIsolation,
+                    Map.copyOf(mirrorMakerProperties),
                     checkpointTaskCount);
         }
     }

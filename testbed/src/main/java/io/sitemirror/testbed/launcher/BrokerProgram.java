@@ -1,0 +1,87 @@
+package io.sitemirror.testbed.launcher;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+
+/** A KRaft broker. The first one, or the first three, of each site are also its controllers. */
+record BrokerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory directory) implements NodeProgram {
+    @Override
+    public JavaCommand prepareCommand(Node node) {
+        Map<String, Object> properties = Resources.readProperties(
+                "broker",
+                Map.of(
+                        "REPLICATION_FACTOR",
+                        options.getReplicationFactor(),
+                        "MIN_ISR",
+                        options.getReplicationFactor() / 2 + 1));
+        if (options.jvmProfile() == JvmProfile.SMALL) {
+            properties.putAll(Resources.readProperties("broker-small", Map.of()));
+        }
+        List<Node> controllers = listControllers(node.site());
+        properties.put("node.id", node.index());
+        properties.put("log.dirs", directory.getDataDirectory(node).getFileName());
+        properties.put("process.roles", controllers.contains(node) ? "broker,controller" : "broker");
+        properties.put(
+                "controller.quorum.voters",
+                controllers.stream()
+                        .map(controller ->
+                                controller.index() + "@" + PortLayout.formatAddress(ports.getPeerPort(controller)))
+                        .collect(Collectors.joining(",")));
+        putListeners(properties, node, controllers.contains(node));
+        properties.putAll(options.brokerProperties());
+        UUID siteId =
+                UUID.nameUUIDFromBytes((options.directory() + "/" + node.site()).getBytes(StandardCharsets.UTF_8));
+        Uuid clusterId = new Uuid(siteId.getMostSignificantBits(), siteId.getLeastSignificantBits());
+        return JavaCommand.forKafka(
+                options.jvmProfile(),
+                "4g",
+                Classpaths.getBrokerClasspath(options.getBrokerVersion(node.site())),
+                BrokerMain.class.getName(),
+                List.of(directory.writeProperties(node, "server.properties", properties), clusterId.toString()));
+    }
+
+    List<Node> listControllers(String site) {
+        return Node.listNodes(options, Role.BROKER, site).subList(0, options.getReplicationFactor());
+    }
+
+    /** Returns the addresses at which a client at {@code clientSite} reaches the brokers of {@code site}. */
+    String getBootstrapServers(String site, String clientSite) {
+        return Node.listNodes(options, Role.BROKER, site).stream()
+                .map(broker -> getAdvertisedAddress(broker, clientSite))
+                .collect(Collectors.joining(","));
+    }
+
+    private String getAdvertisedAddress(Node broker, String clientSite) {
+        if (!clientSite.equals(broker.site())) {
+            return PortLayout.formatAddress(ports.getProxyPort(broker, clientSite));
+        }
+        int port = ports.getMainPort(broker);
+        return options.workerIsolation() ? "localhost:" + port : PortLayout.formatAddress(port);
+    }
+
+    private void putListeners(Map<String, Object> properties, Node node, boolean controller) {
+        List<String> listeners = new ArrayList<>();
+        List<String> advertisedListeners = new ArrayList<>();
+        for (String clientSite : options.replicator().isMirrorMaker() ? Testbed.SITES : List.of(node.site())) {
+            boolean local = clientSite.equals(node.site());
+            String prefix = (local ? "LOCAL" : clientSite.toUpperCase(Locale.ROOT)) + "://";
+            listeners.add(prefix
+                    + PortLayout.formatAddress(
+                            local ? ports.getMainPort(node) : ports.getRemoteListenerPort(node, clientSite)));
+            advertisedListeners.add(prefix + getAdvertisedAddress(node, clientSite));
+        }
+        if (controller) {
+            String listener = "CONTROLLER://" + PortLayout.formatAddress(ports.getPeerPort(node));
+            listeners.add(listener);
+            advertisedListeners.add(listener);
+        }
+        properties.put("listeners", String.join(",", listeners));
+        properties.put("advertised.listeners", String.join(",", advertisedListeners));
+    }
+}

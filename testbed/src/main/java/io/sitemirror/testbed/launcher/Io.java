@@ -1,0 +1,92 @@
+package io.sitemirror.testbed.launcher;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Blocking operations with unchecked exceptions. */
+final class Io {
+    /** File locks exclude other processes only, so threads also synchronize on these. */
+    private static final Map<Path, Object> MONITORS = new ConcurrentHashMap<>();
+
+    interface Operation<T> {
+        T call() throws IOException, InterruptedException;
+    }
+
+    interface Action extends Operation<Boolean> {
+        void run() throws IOException, InterruptedException;
+
+        @Override
+        default Boolean call() throws IOException, InterruptedException {
+            run();
+            return true;
+        }
+    }
+
+    private Io() {}
+
+    static <T> T callUnchecked(Operation<T> operation) {
+        try {
+            return operation.call();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("the thread was interrupted", e);
+        }
+    }
+
+    static void runUnchecked(Action action) {
+        callUnchecked(action);
+    }
+
+    static void runLocked(Path lockFile, Action action) {
+        callLocked(lockFile, action);
+    }
+
+    /** Calls {@code operation} while no other thread or process holds {@code lockFile}. */
+    static <T> T callLocked(Path lockFile, Operation<T> operation) {
+        synchronized (MONITORS.computeIfAbsent(lockFile, unused -> new Object())) {
+            return callUnchecked(() -> {
+                Files.createDirectories(lockFile.resolveSibling("."));
+                try (FileChannel channel =
+                        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                    channel.lock();
+                    return operation.call();
+                }
+            });
+        }
+    }
+
+    static void deleteTree(Path root) {
+        if (Files.exists(root)) {
+            runUnchecked(() -> {
+                try (Stream<Path> paths = Files.walk(root)) {
+                    for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                        Files.deleteIfExists(path);
+                    }
+                }
+            });
+        }
+    }
+
+    static void waitUntil(BooleanSupplier condition, Duration timeout, Supplier<String> failureMessage) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                throw new IllegalStateException("timeout after " + timeout.toSeconds() + " s: " + failureMessage.get());
+            }
+            runUnchecked(() -> Thread.sleep(25));
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.sitemirror.testbed.launcher;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A program to run on this JVM's Java installation. */
+record JavaCommand(List<String> jvmOptions, String classpath, String mainClass, List<String> arguments) {
+    /** Trades peak speed for start-up time and memory; see journal/testbed-start-up.md. */
+    static final List<String> FAST_START_OPTIONS = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms64m");
+
+    /** Returns a command for a broker or MirrorMaker 2, which log through slf4j-simple. */
+    static JavaCommand forKafka(
+            JvmProfile profile, String benchmarkHeap, String classpath, String mainClass, List<String> arguments) {
+        Stream<String> sizing = profile == JvmProfile.SMALL
+                ? Stream.concat(FAST_START_OPTIONS.stream(), Stream.of("-Xmx1g"))
+                : Stream.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms1g", "-Xmx" + benchmarkHeap);
+        Stream<String> logging = Stream.of(
+                        "showDateTime=true",
+                        "dateTimeFormat=HH:mm:ss.SSS",
+                        "showShortLogName=true",
+                        "showThreadName=false",
+                        "log.state.change.logger=warn")
+                .map(setting -> "-Dorg.slf4j.simpleLogger." + setting);
+        return new JavaCommand(Stream.concat(sizing, logging).toList(), classpath, mainClass, arguments);
+    }
+
+    List<String> toCommandLine(List<String> additionalJvmOptions) {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        return Stream.of(
+                        List.of(java, "-XX:+ExitOnOutOfMemoryError"),
+                        jvmOptions,
+                        additionalJvmOptions,
+                        List.of("-cp", classpath, mainClass),
+                        arguments)
+                .flatMap(List::stream)
+                .toList();
+    }
+}

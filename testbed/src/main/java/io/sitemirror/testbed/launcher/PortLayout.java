@@ -1,0 +1,54 @@
+package io.sitemirror.testbed.launcher;
+
+import io.sitemirror.testbed.shaper.ShaperConfig;
+
+/**
+ * Assigns consecutive ports from {@code basePort}. Each node has a main port, a second port, and per remote site the
+ * shaper's proxy port. A broker has the latter, and a listener behind it, only with MirrorMaker 2.
+ */
+record PortLayout(TestbedOptions options, int basePort) {
+    private static final int SHARED_PORT_COUNT = 2;
+    private static final int PORTS_PER_WORKER = 4;
+
+    static String formatAddress(int port) {
+        return ShaperConfig.LOOPBACK + ":" + port;
+    }
+
+    int getPortCount() {
+        return SHARED_PORT_COUNT + Testbed.SITES.size() * getPortsPerSite();
+    }
+
+    /** Returns a broker's client port, a worker's HTTP port or the shaper's control port. */
+    int getMainPort(Node node) {
+        int siteBasePort = basePort + SHARED_PORT_COUNT + Testbed.SITES.indexOf(node.site()) * getPortsPerSite();
+        return switch (node.role()) {
+            case SHAPER -> basePort + 1;
+            case BROKER -> siteBasePort + node.index() * getPortsPerBroker();
+            case WORKER -> siteBasePort + options.brokerCount() * getPortsPerBroker() + node.index() * PORTS_PER_WORKER;
+            case CHECKPOINT_WORKER -> siteBasePort + getPortsPerSite() - 1;
+        };
+    }
+
+    /** Returns a broker's controller port or a worker's link port. */
+    int getPeerPort(Node node) {
+        return getMainPort(node) + 1;
+    }
+
+    /** Returns the port of the shaper through which {@code remoteSite} reaches {@code node}. */
+    int getProxyPort(Node node, String remoteSite) {
+        return getMainPort(node) + 2 + node.getRemoteSites().indexOf(remoteSite);
+    }
+
+    /** Returns the port of the listener that advertises {@link #getProxyPort}. */
+    int getRemoteListenerPort(Node broker, String remoteSite) {
+        return getProxyPort(broker, remoteSite) + 2;
+    }
+
+    private int getPortsPerBroker() {
+        return options.replicator().isMirrorMaker() ? 6 : 2;
+    }
+
+    private int getPortsPerSite() {
+        return options.brokerCount() * getPortsPerBroker() + options.workerCount() * PORTS_PER_WORKER + 1;
+    }
+}

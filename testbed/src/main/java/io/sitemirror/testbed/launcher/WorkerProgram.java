@@ -1,0 +1,131 @@
+package io.sitemirror.testbed.launcher;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.sitemirror.worker.config.BitRate;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A SiteMirror worker. */
+record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory directory) implements NodeProgram {
+    private static final int HEALTH_TIMEOUT_MILLIS = 5000;
+
+    @Override
+    public JavaCommand prepareCommand(Node node) {
+        List<String> jvmOptions =
+                new ArrayList<>(List.of("@" + Classpaths.resolveInCheckout("bin/worker.jvm-options")));
+        if (options.jvmProfile() == JvmProfile.SMALL) {
+            jvmOptions.add("-XX:-UseG1GC");
+            jvmOptions.addAll(JavaCommand.FAST_START_OPTIONS);
+        }
+        if (options.workerIsolation()) {
+            Path hostsFile = directory.getNodeDirectory(node).resolve("hosts");
+            Io.runUnchecked(
+                    () -> Files.writeString(hostsFile, ShaperProgram.getBrokerProxyHost(node) + " localhost\n"));
+            jvmOptions.add("-Djdk.net.hosts.file=" + hostsFile);
+        }
+        return new JavaCommand(
+                jvmOptions,
+                Classpaths.getWorkerClasspath(),
+                "io.sitemirror.worker.cli.Main",
+                List.of(
+                        "worker",
+                        "--config=" + directory.getConfigFile(),
+                        "--site=" + node.site(),
+                        "--listen=" + getLinkAddress(node),
+                        "--advertise=" + getLinkAddress(node),
+                        "--http=" + PortLayout.formatAddress(ports.getMainPort(node))));
+    }
+
+    @Override
+    public boolean isReady(Node node) {
+        try {
+            HttpURLConnection connection = (HttpURLConnection)
+                    getHttpUri(node).resolve("/health").toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
+            connection.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
+            int statusCode = connection.getResponseCode();
+            connection.disconnect();
+            return statusCode == HttpURLConnection.HTTP_OK;
+        } catch (IOException notServingYet) {
+            return false;
+        }
+    }
+
+    URI getHttpUri(Node node) {
+        return URI.create("http://" + PortLayout.formatAddress(ports.getMainPort(node)));
+    }
+
+    /** Writes the configuration file and the certificates that all workers share. */
+    void writeSharedFiles() {
+        YAMLMapper yaml = new YAMLMapper();
+        ObjectNode config = yaml.createObjectNode();
+        ObjectNode sites = config.putObject("sites");
+        for (String site : Testbed.SITES) {
+            sites.putObject(site)
+                    .put(
+                            "bootstrap.servers",
+                            new BrokerProgram(options, ports, directory).getBootstrapServers(site, site));
+        }
+        for (String site : Testbed.SITES) {
+            ArrayNode seeds = sites.withObjectProperty(site).putArray("workers");
+            for (Node worker : Node.listNodes(options, Role.WORKER, site)) {
+                seeds.add(getLinkAddress(worker));
+                for (String remoteSite : worker.getRemoteSites()) {
+                    sites.withObjectProperty(remoteSite)
+                            .withObjectProperty("address-map")
+                            .put(
+                                    getLinkAddress(worker),
+                                    PortLayout.formatAddress(ports.getProxyPort(worker, remoteSite)));
+                }
+            }
+        }
+        if (options.budgetBitsPerSecond() > 0) {
+            config.putObject("links")
+                    .putObject("harbor-uplink")
+                    .put("site", Testbed.HARBOR)
+                    .put("budget", new BitRate(options.budgetBitsPerSecond()).toString())
+                    .putArray("peers")
+                    .add(Testbed.NORTH)
+                    .add(Testbed.EAST);
+        }
+        config.putObject("tls")
+                .put("ca", "tls/ca.pem")
+                .put("certificate", "tls/${site}.pem")
+                .put("key", "tls/${site}-key.pem");
+        try {
+            if (!options.workerYaml().isBlank()) {
+                mergeObjects(config, yaml.readValue(options.workerYaml(), ObjectNode.class));
+            }
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException("worker-yaml is not a YAML mapping: " + e.getOriginalMessage(), e);
+        }
+        Io.runUnchecked(() -> yaml.writeValue(directory.getConfigFile().toFile(), config));
+        Certificates.writeCertificates(directory.getCertificateDirectory(), Testbed.SITES);
+    }
+
+    private String getLinkAddress(Node worker) {
+        return PortLayout.formatAddress(ports.getPeerPort(worker));
+    }
+
+    /** Merges mappings recursively. Unlike Jackson's own merge, it replaces lists. */
+    private static void mergeObjects(ObjectNode target, JsonNode overrides) {
+        for (Map.Entry<String, JsonNode> override : overrides.properties()) {
+            if (override.getValue().isObject() && target.get(override.getKey()) instanceof ObjectNode existing) {
+                mergeObjects(existing, override.getValue());
+            } else {
+                target.set(override.getKey(), override.getValue());
+            }
+        }
+    }
+}
