@@ -1,0 +1,73 @@
+package io.sitemirror.worker.checkpoint;
+
+import io.sitemirror.worker.kafka.group.Subscription;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** What one site knows about a group. */
+final class GroupState {
+    final String name;
+    final Map<TopicPartition, PositionState> positions = new LinkedHashMap<>();
+    final Map<String, Subscription> subscriptions = new HashMap<>();
+
+    /** The leader epoch of the last {@code __consumer_offsets} record that the group's own clients caused. */
+    int leaderEpoch = -1;
+
+    /** When a local checkpoint last changed, or the group was loaded. */
+    long exportNanos;
+
+    boolean included;
+
+    @Nullable
+    String owner;
+
+    private @Nullable Set<String> subscribedTopics;
+
+    GroupState(String name, MirrorScope scope, long nowNanos) {
+        this.name = name;
+        exportNanos = nowNanos;
+        applyScope(scope);
+    }
+
+    void applyScope(MirrorScope scope) {
+        included = scope.includesGroup(name);
+        owner = scope.findOwner(name);
+    }
+
+    void setSubscription(String key, @Nullable Subscription subscription) {
+        if (subscription == null) {
+            subscriptions.remove(key);
+        } else {
+            subscriptions.put(key, subscription);
+        }
+        subscribedTopics = null;
+    }
+
+    /** Returns the local topics that members subscribe to. */
+    Set<String> getSubscribedTopics() {
+        if (subscribedTopics == null) {
+            subscribedTopics = subscriptions.values().stream().anyMatch(Subscription::hasMembers)
+                    ? subscriptions.values().stream()
+                            .flatMap(part -> part.topics().stream())
+                            .collect(Collectors.toCollection(TreeSet::new))
+                    : Set.of();
+        }
+        return subscribedTopics;
+    }
+
+    boolean isShareGroup() {
+        return subscriptions.containsKey(Subscription.SHARE_GROUP_KEY);
+    }
+
+    /** Returns whether any site has a current commit of this group. */
+    boolean hasCommit() {
+        return positions.values().stream()
+                .anyMatch(position -> position.selectGenerations().getKind() == Generation.Kind.COMMIT);
+    }
+}

@@ -1,0 +1,47 @@
+package io.sitemirror.worker.checkpoint;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks checkpoint age without comparing the clocks of two sites. Each map holds, by source site, the local monotonic
+ * time before which all of that site's commits have reached one stage of a shard.
+ */
+final class ImportProgress {
+    private Map<String, Long> received = Map.of();
+    private Map<String, Long> awaitingMarker = Map.of();
+    private Map<String, Long> merged = Map.of();
+    private Map<String, Long> planned = Map.of();
+    private Map<String, Long> translated = Map.of();
+
+    void setReceived(Map<String, Long> nanosBySource) {
+        received = nanosBySource;
+    }
+
+    /**
+     * Records the start of a transaction.
+     *
+     * @param allPlanned whether it covers all merged checkpoints
+     * @param allMerged whether no received checkpoint waits for its marker
+     */
+    void beginTransaction(boolean allPlanned, boolean allMerged) {
+        awaitingMarker = received;
+        if (allMerged) {
+            merged = received;
+        }
+        planned = allPlanned ? merged : translated;
+    }
+
+    void finishTransaction(boolean committed) {
+        merged = awaitingMarker;
+        if (committed) {
+            translated = planned;
+        }
+    }
+
+    /** Returns null until the whole state of {@code source} has been translated once. */
+    @Nullable
+    Long getTranslatedNanos(String source) {
+        return translated.get(source);
+    }
+}

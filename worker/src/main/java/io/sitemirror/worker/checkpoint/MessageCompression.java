@@ -1,0 +1,31 @@
+package io.sitemirror.worker.checkpoint;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
+
+/** Compresses each message as one zstd frame. */
+final class MessageCompression {
+    static final int MAX_DECOMPRESSED_SIZE = 32 << 20;
+    private static final int LEVEL = 1;
+
+    private MessageCompression() {}
+
+    static byte[] compress(MessageLite message) {
+        return Zstd.compress(message.toByteArray(), LEVEL);
+    }
+
+    static byte[] decompress(byte[] frame) throws IOException {
+        try {
+            long size = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
+            if (size < 0 || size > MAX_DECOMPRESSED_SIZE) {
+                throw new IOException("Expected a zstd frame of at most " + MAX_DECOMPRESSED_SIZE
+                        + " bytes, found content size " + size);
+            }
+            return Zstd.decompress(frame, (int) size);
+        } catch (ZstdException e) {
+            throw new IOException("Malformed zstd frame: " + e.getMessage(), e);
+        }
+    }
+}

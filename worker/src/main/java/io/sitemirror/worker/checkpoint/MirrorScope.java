@@ -1,0 +1,69 @@
+package io.sitemirror.worker.checkpoint;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.GroupOwner;
+import io.sitemirror.worker.config.GroupsConfig;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.topic.InternalTopics;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups and topics whose positions one site mirrors.
+ *
+ * @param topics origin topics and copies, by local name
+ */
+record MirrorScope(String site, GroupsConfig groups, Map<String, Topic> topics) {
+    /** A local topic. Positions in it are sent to other sites only if it is {@code exported}. */
+    record Topic(
+            String originSite, String originName, Uuid originId, Uuid localId, int partitionCount, boolean exported) {}
+
+    static MirrorScope of(String site, MirrorConfig config, TopicCatalog catalog) {
+        Map<String, Topic> topics = new HashMap<>();
+        catalog.exportedTopics()
+                .forEach((name, topic) -> topics.put(
+                        name, new Topic(site, name, topic.topicId(), topic.topicId(), topic.partitionCount(), true)));
+        catalog.remoteTopics()
+                .forEach((name, topic) -> topics.put(
+                        name,
+                        new Topic(
+                                topic.origin().site(),
+                                topic.origin().name(),
+                                topic.origin().topicId(),
+                                topic.topicId(),
+                                topic.partitionCount(),
+                                config.topics().isIncluded(topic.origin().name()))));
+        return new MirrorScope(site, config.groups(), topics);
+    }
+
+    boolean includesGroup(String group) {
+        return !group.startsWith(InternalTopics.PREFIX) && groups.isIncluded(group);
+    }
+
+    boolean includesPartition(TopicPartition partition) {
+        Topic topic = topics.get(partition.topic());
+        return topic != null && partition.partition() < topic.partitionCount();
+    }
+
+    @Nullable
+    String findOwner(String group) {
+        return groups.owners().stream()
+                .filter(owner -> owner.pattern().matches(group))
+                .map(GroupOwner::site)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the origin of a local partition, or null if its positions are not exported. */
+    @Nullable
+    OriginPartition findExportedOrigin(TopicPartition partition) {
+        Topic topic = topics.get(partition.topic());
+        return topic == null || !topic.exported()
+                ? null
+                : new OriginPartition(topic.originSite(), topic.originName(), partition.partition());
+    }
+}

@@ -1,0 +1,215 @@
+package io.sitemirror.worker.checkpoint;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.link.Requests;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.CheckpointStatus;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+
+/** A worker's position mirroring on one scheduler: connects its shards with the assignments and the other sites. */
+final class PositionMirror {
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MAX_REFRESH_INTERVAL = Duration.ofHours(1);
+
+    /** One position that cannot be translated delays readiness no longer than this. It keeps raising the age. */
+    private static final long MAX_READINESS_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private static final class Source {
+        final SiteImporter importer;
+        long translatedCount;
+        long translatedNanos;
+        boolean initialImportComplete;
+
+        Source(SiteImporter importer, long startNanos) {
+            this.importer = importer;
+            translatedNanos = startNanos;
+        }
+    }
+
+    private final Map<String, Source> sources = new TreeMap<>();
+    private final List<ExportSession> exports = new ArrayList<>();
+    private final Set<TopicPartition> changedPartitions = new LinkedHashSet<>();
+    private final List<Cancellable> registrations = new ArrayList<>();
+    private final String site;
+    private final Scheduler scheduler;
+    private final Transport transport;
+    private final Membership membership;
+    private final ObservableValue<MirrorConfig> config;
+    private final ObservableValue<TopicCatalog> catalog;
+    private final ShardSupervisor supervisor;
+    private final PositionsServer server;
+    private Duration refreshInterval = MAX_REFRESH_INTERVAL;
+    private List<WorkerInfo> localOwners = List.of();
+    private boolean catalogLoaded;
+    private boolean shardsEnabled;
+    private volatile List<CheckpointStatus> status = List.of();
+
+    PositionMirror(
+            String site,
+            ShardContext context,
+            Transport transport,
+            Membership membership,
+            ObservableValue<MirrorConfig> config,
+            ObservableValue<TopicCatalog> catalog) {
+        this.site = site;
+        this.transport = transport;
+        this.membership = membership;
+        this.config = config;
+        this.catalog = catalog;
+        scheduler = context.scheduler();
+        supervisor = new ShardSupervisor(
+                context, membership, MirrorScope.of(site, config.get(), catalog.get()), this::countTranslation);
+        server = new PositionsServer(site, this, context, transport, config);
+        context.offsets().setChangeListener(changedPartitions::add);
+    }
+
+    /** Starts serving and reporting. */
+    void start() {
+        Requests.serve(transport, Service.POSITIONS, scheduler, server);
+        transport.listen(Service.CHECKPOINTS, scheduler, connection -> {
+            ExportSession session = new ExportSession(connection, scheduler);
+            exports.add(session);
+            return session;
+        });
+        registrations.add(config.subscribe(scheduler, unused -> applyConfiguration()));
+        registrations.add(catalog.subscribe(scheduler, unused -> applyConfiguration()));
+        registrations.add(scheduler.scheduleRepeatedly(TICK_INTERVAL, this::runTick));
+        applyConfiguration();
+        runTick();
+    }
+
+    /** Permits running the assigned shards, which need the internal topics. */
+    void enableShards() {
+        shardsEnabled = true;
+    }
+
+    void close() {
+        registrations.forEach(Cancellable::cancel);
+        supervisor.setOwners(List.of());
+        sources.values().forEach(source -> source.importer.close());
+        exports.forEach(ExportSession::close);
+    }
+
+    /** Sets the local brokers' {@code offsets.retention.minutes}. */
+    void setOffsetRetention(Duration retention) {
+        refreshInterval = Collections.min(List.of(retention.dividedBy(3), MAX_REFRESH_INTERVAL));
+    }
+
+    /** Returns one entry per other site. Thread-safe. */
+    List<CheckpointStatus> getStatus() {
+        return status;
+    }
+
+    List<PositionShard> getRunningShards() {
+        return supervisor.getShards().stream().filter(PositionShard::isRunning).toList();
+    }
+
+    private void applyConfiguration() {
+        MirrorConfig currentConfig = config.get();
+        TopicCatalog currentCatalog = catalog.get();
+        catalogLoaded |= currentCatalog.loaded();
+        supervisor.setScope(MirrorScope.of(site, currentConfig, currentCatalog));
+        sources.forEach((name, source) -> {
+            if (!currentConfig.sites().containsKey(name)) {
+                source.importer.close();
+            }
+        });
+        sources.keySet().retainAll(currentConfig.sites().keySet());
+        currentConfig.sites().keySet().stream()
+                .filter(name -> !name.equals(site))
+                .forEach(name -> sources.computeIfAbsent(
+                        name,
+                        unused -> new Source(
+                                new SiteImporter(transport, scheduler, site, name), scheduler.getNanoTime())));
+    }
+
+    private void runTick() {
+        List<WorkerInfo> owners = getOwners(site);
+        if (shardsEnabled && catalogLoaded && !owners.equals(localOwners)) {
+            localOwners = owners;
+            supervisor.setOwners(owners);
+        }
+        List<PositionShard> shards = getRunningShards();
+        Map<Integer, PositionShard> shardsByIndex = new HashMap<>();
+        shards.forEach(shard -> shardsByIndex.put(shard.id.index(), shard));
+        sources.forEach((name, source) -> source.importer.setEndpoints(getOwners(name), shardsByIndex));
+        List<TopicPartition> partitions = ShardState.drainQueue(changedPartitions);
+        for (PositionShard shard : shards) {
+            partitions.forEach(shard::onPartitionChanged);
+            Map<String, Long> receivedNanos = new HashMap<>();
+            sources.forEach((name, source) ->
+                    receivedNanos.compute(name, (key, absent) -> source.importer.getReceivedNanos(shard)));
+            shard.importProgress.setReceived(receivedNanos);
+        }
+        supervisor.runTick(refreshInterval);
+        exports.removeIf(ExportSession::isClosed);
+        for (PositionShard shard : shards) {
+            List<PositionState> changedPositions = ShardState.drainQueue(shard.state.positionsToExport);
+            exports.forEach(export -> export.queueChanges(shard, changedPositions));
+        }
+        exports.forEach(ExportSession::sendUpdateIfDue);
+        List<PositionShard> assignedShards = supervisor.getShards();
+        status = sources.entrySet().stream()
+                .map(entry -> updateStatus(entry.getKey(), entry.getValue(), assignedShards))
+                .toList();
+    }
+
+    private CheckpointStatus updateStatus(String name, Source source, List<PositionShard> shards) {
+        long nowNanos = scheduler.getNanoTime();
+        boolean complete = !localOwners.isEmpty();
+        long translatedNanos = complete ? nowNanos : source.translatedNanos;
+        int groupCount = 0;
+        int conflictCount = 0;
+        long clampedCount = 0;
+        for (PositionShard shard : shards) {
+            ShardSummary.SourceFigures figures = shard.summary.getFigures(name);
+            groupCount += figures.groups.size();
+            conflictCount += figures.conflictGroups.size();
+            clampedCount += figures.clampedCount;
+            Long shardNanos = shard.getTranslatedNanos(name);
+            translatedNanos = Math.min(translatedNanos, shardNanos == null ? source.translatedNanos : shardNanos);
+            complete &= shardNanos != null
+                    && (figures.pendingSinceNanos.isEmpty() || nowNanos - shardNanos > MAX_READINESS_DELAY_NANOS);
+        }
+        source.translatedNanos = translatedNanos;
+        source.initialImportComplete |= complete;
+        return new CheckpointStatus(
+                name,
+                groupCount,
+                clampedCount,
+                conflictCount,
+                source.translatedCount,
+                TimeUnit.NANOSECONDS.toMillis(nowNanos - translatedNanos),
+                source.initialImportComplete);
+    }
+
+    private void countTranslation(Checkpoint checkpoint) {
+        Source source = sources.get(checkpoint.getSite());
+        if (source != null) {
+            source.translatedCount++;
+        }
+    }
+
+    List<WorkerInfo> getOwners(String name) {
+        SiteAssignment assignment = membership.getAssignments().get().get(name);
+        return assignment == null ? List.of() : assignment.positionOwners();
+    }
+}

@@ -1,0 +1,286 @@
+package io.sitemirror.worker.checkpoint;
+
+import io.sitemirror.worker.checkpoint.TranslationPlanner.Write;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.proto.StoredShardProgress;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ownership of one partition of {@code __consumer_offsets}. It fences its predecessor, loads the stored state,
+ * replays the log up to its own marker, and then runs one {@link TranslationTransaction} at a time.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>The stored state is the result of the log up to the stored read offset, so a takeover loses no commit.
+ *   <li>A received checkpoint is merged only after the tail has read a marker that was requested after its arrival. A
+ *       commit that is read late thus never supersedes a checkpoint that arrived after it was made.
+ * </ul>
+ */
+final class PositionShard {
+    /** Between transactions, consumers can fetch stable offsets and changes accumulate. */
+    private static final long TRANSACTION_GAP_NANOS = Duration.ofMillis(200).toNanos();
+
+    private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(12).toNanos();
+
+    /** Bounds the replay of unchanged commits at a takeover, and keeps the transactional ID from expiring. */
+    private static final long PROGRESS_INTERVAL_MS = 60_000;
+
+    /** Covers the default session timeout of 45 s, after which the coordinator has removed dead members itself. */
+    private static final long RESTART_WINDOW_MS = 60_000;
+
+    /** Limits commits that only follow a growing copy to 500 positions per second and shard. */
+    private static final long NANOS_PER_CLAMPED_ADVANCE = 2_000_000;
+
+    private static final long MAX_CLAMPED_ADVANCE_DELAY_NANOS =
+            Duration.ofSeconds(3).toNanos();
+
+    private record ReceivedKey(String group, TopicPartition partition, String site) {}
+
+    final ShardId id;
+    final ShardState state;
+    final ShardSummary summary;
+    final TranslationPlanner planner;
+    final ImportProgress importProgress = new ImportProgress();
+
+    private final Set<PositionState> clampedPositionsToAdvance = new LinkedHashSet<>();
+    private final Scheduler scheduler;
+    private final ShardSession session;
+    private final CommitConverter converter;
+    private final Consumer<Checkpoint> onTranslated;
+    private Map<ReceivedKey, Checkpoint> receivedCheckpoints = new LinkedHashMap<>();
+    private Map<ReceivedKey, Checkpoint> checkpointsAwaitingMarker = Map.of();
+    private StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
+    private LogPosition readPosition = LogPosition.ofOffset(0);
+    private @Nullable OffsetsTail tail;
+    private @Nullable LogCursor cursor;
+    private @Nullable TranslationTransaction transaction;
+    private ExpirySweep sweep;
+    private boolean loaded;
+    private long stepStartNanos;
+    private long continuityDeadlineNanos;
+    private long clampedAdvanceNanos = Long.MIN_VALUE;
+
+    PositionShard(
+            ShardContext context,
+            ShardId id,
+            MirrorScope scope,
+            Consumer<Checkpoint> onTranslated,
+            Consumer<KafkaException> onFailure) {
+        this.id = id;
+        this.onTranslated = onTranslated;
+        scheduler = context.scheduler();
+        session = new ShardSession(context, id, onFailure);
+        state = new ShardState(scope, scheduler);
+        summary = new ShardSummary(context.problems(), scheduler);
+        planner = new TranslationPlanner(state, summary, context.offsets(), scheduler);
+        converter = new CommitConverter(state, context.offsets());
+        sweep = new ExpirySweep(state, scheduler, scheduler.getCurrentTimeMillis());
+    }
+
+    /** Starts loading. If that ends before {@code deadlineNanos}, the site is known not to have been dark. */
+    void start(long deadlineNanos) {
+        continuityDeadlineNanos = deadlineNanos;
+        startStep();
+        session.fenceShard(() -> new StateLoader(session, state, scheduler, this::startTail)
+                .startLoading(id.getStatePartition(), this::startStep));
+    }
+
+    void close() {
+        session.close();
+        summary.clearProblems();
+    }
+
+    boolean isRunning() {
+        return loaded && !session.isClosed();
+    }
+
+    /** Returns the latest time at which all local commits are known to have been read. */
+    long getCaughtUpNanos() {
+        return cursor == null ? Long.MIN_VALUE : cursor.getCaughtUpNanos();
+    }
+
+    /** Returns the time before which all commits at {@code source} are translated, or null if there is none. */
+    @Nullable
+    Long getTranslatedNanos(String source) {
+        Long translatedNanos = importProgress.getTranslatedNanos(source);
+        Iterator<Long> pendingSinceNanos =
+                summary.getFigures(source).pendingSinceNanos.values().iterator();
+        if (translatedNanos == null || !pendingSinceNanos.hasNext()) {
+            return translatedNanos;
+        }
+        return Math.min(translatedNanos, pendingSinceNanos.next());
+    }
+
+    void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
+        receivedCheckpoints.put(new ReceivedKey(groupName, partition, checkpoint.getSite()), checkpoint);
+    }
+
+    /** Handles a change of the offset syncs or the log of a local partition. */
+    void onPartitionChanged(TopicPartition partition) {
+        for (PositionState position : state.getPositions(partition)) {
+            if (position.translationState == TranslationState.CLAMPED && position.unconvertedCommit == null) {
+                clampedPositionsToAdvance.add(position);
+            } else {
+                state.requestEvaluation(position);
+            }
+        }
+    }
+
+    /** Does the work that has accumulated. Translations are committed again every {@code refreshInterval}. */
+    void runTick(Duration refreshInterval) {
+        long nowNanos = scheduler.getNanoTime();
+        if (transaction != null && transaction.isFinished() && isRunning()) {
+            finishTransaction(transaction);
+        }
+        if ((!loaded || transaction != null) && nowNanos - stepStartNanos > STALL_TIMEOUT_NANOS) {
+            session.fail(new TimeoutException("A transaction of " + id.getTransactionalId() + " made no progress for "
+                    + TimeUnit.NANOSECONDS.toSeconds(STALL_TIMEOUT_NANOS) + " s"));
+        }
+        if (!isRunning()) {
+            return;
+        }
+        state.groupsToSeed.forEach(summary::checkGroupType);
+        converter.convertCommits();
+        if (transaction == null && nowNanos - stepStartNanos >= TRANSACTION_GAP_NANOS) {
+            if (nowNanos >= clampedAdvanceNanos) {
+                clampedAdvanceNanos = nowNanos
+                        + Math.min(
+                                clampedPositionsToAdvance.size() * NANOS_PER_CLAMPED_ADVANCE,
+                                MAX_CLAMPED_ADVANCE_DELAY_NANOS);
+                state.positionsToTranslate.addAll(ShardState.drainQueue(clampedPositionsToAdvance));
+            }
+            sweep.runStep(refreshInterval);
+            beginTransactionIfNeeded();
+        }
+    }
+
+    private void startStep() {
+        stepStartNanos = scheduler.getNanoTime();
+    }
+
+    private void startTail(StoredShardProgress storedProgress) {
+        progress = storedProgress;
+        if (progress.getSweepTimeMs() != 0) {
+            sweep = new ExpirySweep(state, scheduler, progress.getSweepTimeMs());
+        }
+        OffsetsTail newTail =
+                new OffsetsTail(state, scheduler, session.getProducer().producerId(), progress.getReadOffset());
+        tail = newTail;
+        cursor = session.openCursor(
+                id.getOffsetsPartition(),
+                progress.getResumeOffset(),
+                IsolationLevel.READ_UNCOMMITTED,
+                chunk -> applyChunk(newTail, chunk));
+    }
+
+    private void applyChunk(OffsetsTail offsetsTail, LogChunk chunk) {
+        ProducerIdentity producer = session.getProducer();
+        for (LogBatch batch : chunk.batches()) {
+            if (batch.producerId() == producer.producerId() && batch.producerEpoch() > producer.epoch()) {
+                session.fail(new ProducerFencedException(
+                        id.getTransactionalId() + " has the newer epoch " + batch.producerEpoch()));
+                return;
+            }
+            offsetsTail.applyBatch(batch, !loaded);
+            if (session.isOwnMarker(batch)) {
+                if (transaction != null) {
+                    transaction.onMarkerRead();
+                } else if (!loaded && batch.kind() == LogBatch.Kind.COMMIT_MARKER) {
+                    finishLoading(batch.leaderEpoch());
+                }
+            }
+        }
+        readPosition = chunk.nextPosition();
+        if (transaction != null) {
+            transaction.decideIfReady();
+        } else if (!loaded && readPosition.offset() < chunk.highWatermark()) {
+            startStep();
+        }
+    }
+
+    private void finishLoading(int leaderEpoch) {
+        loaded = true;
+        // The coordinator and the shard's owner were both replaced, as when a dark site returns. The coordinator then
+        // lists the members from before the outage for a session timeout, which must not delay the import.
+        if (progress.getTimeMs() != 0
+                && leaderEpoch != progress.getReadLeaderEpoch()
+                && scheduler.getNanoTime() > continuityDeadlineNanos) {
+            progress = progress.toBuilder()
+                    .setRestartLeaderEpoch(leaderEpoch)
+                    .setRestartTimeMs(scheduler.getCurrentTimeMillis())
+                    .build();
+        }
+        state.setScope(state.getScope());
+    }
+
+    private void beginTransactionIfNeeded() {
+        long nowMs = scheduler.getCurrentTimeMillis();
+        planner.setMinMemberLeaderEpoch(
+                Math.abs(nowMs - progress.getRestartTimeMs()) < RESTART_WINDOW_MS
+                        ? progress.getRestartLeaderEpoch()
+                        : -1);
+        List<Write> writes = planner.planWrites();
+        importProgress.beginTransaction(state.positionsToTranslate.isEmpty(), receivedCheckpoints.isEmpty());
+        if (writes.isEmpty()
+                && receivedCheckpoints.isEmpty()
+                && state.positionsToStore.isEmpty()
+                && state.subscriptionsToStore.isEmpty()
+                && Math.abs(nowMs - progress.getTimeMs()) < PROGRESS_INTERVAL_MS) {
+            importProgress.finishTransaction(true);
+            return;
+        }
+        startStep();
+        checkpointsAwaitingMarker = receivedCheckpoints;
+        receivedCheckpoints = new LinkedHashMap<>();
+        transaction = new TranslationTransaction(
+                writes, session, state, Objects.requireNonNull(tail), planner, this::advanceProgress);
+        transaction.begin();
+    }
+
+    private StoredShardProgress advanceProgress() {
+        progress = progress.toBuilder()
+                .setReadOffset(readPosition.offset())
+                .setReadLeaderEpoch(readPosition.leaderEpoch())
+                .setResumeOffset(Objects.requireNonNull(tail).getResumeOffset(readPosition.offset()))
+                .setTimeMs(scheduler.getCurrentTimeMillis())
+                .setSweepTimeMs(sweep.getStartTimeMs())
+                .build();
+        return progress;
+    }
+
+    private void finishTransaction(TranslationTransaction finished) {
+        transaction = null;
+        startStep();
+        if (finished.isCommitted()) {
+            for (Write write : finished.getAcceptedWrites()) {
+                planner.confirmWrite(write);
+                onTranslated.accept(write.checkpoint());
+            }
+        }
+        checkpointsAwaitingMarker.forEach((key, checkpoint) ->
+                state.mergeCheckpoint(state.getOrCreatePosition(key.group(), key.partition()), checkpoint));
+        checkpointsAwaitingMarker = Map.of();
+        importProgress.finishTransaction(finished.isCommitted());
+    }
+}

@@ -1,0 +1,116 @@
+package io.sitemirror.worker.checkpoint;
+
+import io.sitemirror.client.OriginPosition;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** One group's position in one local partition: each site's checkpoint, and the offset that the local broker holds. */
+final class PositionState {
+    static final long NO_OFFSET = -1;
+
+    /** An application's commit in local coordinates, which becomes this site's checkpoint once it is converted. */
+    record LocalCommit(Generation generation, long offset, int leaderEpoch, String metadata) {}
+
+    final GroupState group;
+    final TopicPartition partition;
+
+    /** At most one per site, including the local one. */
+    final List<Checkpoint> checkpoints = new ArrayList<>(1);
+
+    @Nullable
+    LocalCommit unconvertedCommit;
+
+    long committedOffset = NO_OFFSET;
+    int metadataHash;
+
+    /** The {@code __consumer_offsets} offset of the record that set {@link #committedOffset}. */
+    long recordOffset = NO_OFFSET;
+
+    /** Whether {@link #committedOffset} is a translation that no application has changed. */
+    boolean imported;
+
+    /** The wall-clock time of the application's last commit. It indicates activity and never orders commits. */
+    long commitTimeMs;
+
+    /** When all checkpoints were first found retired, or 0. */
+    long retirementTimeMs;
+
+    @Nullable
+    OriginPosition unclamped;
+
+    // The remaining fields are not stored.
+
+    /** Converted if {@link #unconvertedCommit} cannot be, because frequent commits can stay ahead of the offset syncs. */
+    @Nullable
+    LocalCommit earlierUnconvertedCommit;
+
+    /** The commits in applications' open transactions. */
+    int openCommitCount;
+
+    /** The own commit that a translation replaced while the group's members were presumed dead. */
+    long displacedOffset = NO_OFFSET;
+
+    boolean refreshDue;
+    TranslationState translationState = TranslationState.NONE;
+
+    /** The site of the current checkpoint, or empty. */
+    String source = "";
+
+    /** The sites in an unresolved conflict. */
+    List<String> conflictSites = List.of();
+
+    PositionState(GroupState group, TopicPartition partition) {
+        this.group = group;
+        this.partition = partition;
+    }
+
+    @Nullable
+    Checkpoint findCheckpoint(String site) {
+        for (Checkpoint checkpoint : checkpoints) {
+            if (checkpoint.getSite().equals(site)) {
+                return checkpoint;
+            }
+        }
+        return null;
+    }
+
+    void putCheckpoint(Checkpoint checkpoint) {
+        for (int index = 0; index < checkpoints.size(); index++) {
+            if (checkpoints.get(index).getSite().equals(checkpoint.getSite())) {
+                checkpoints.set(index, checkpoint);
+                return;
+            }
+        }
+        checkpoints.add(checkpoint);
+    }
+
+    /** Returns each site's latest generation. */
+    List<Generation> getGenerations() {
+        List<Generation> generations = new ArrayList<>(checkpoints.size() + 1);
+        Generation unconverted = unconvertedCommit == null ? null : unconvertedCommit.generation();
+        for (Checkpoint checkpoint : checkpoints) {
+            if (unconverted == null || !checkpoint.getSite().equals(unconverted.site())) {
+                generations.add(checkpoint.generation());
+            }
+        }
+        if (unconverted != null) {
+            generations.add(unconverted);
+        }
+        return generations;
+    }
+
+    Selection selectGenerations() {
+        return Selection.of(getGenerations(), group.owner);
+    }
+
+    boolean hasOwnCommit() {
+        return committedOffset != NO_OFFSET && !imported;
+    }
+
+    void discardUnconvertedCommits() {
+        unconvertedCommit = null;
+        earlierUnconvertedCommit = null;
+    }
+}

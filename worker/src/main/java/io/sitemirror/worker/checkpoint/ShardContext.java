@@ -1,0 +1,17 @@
+package io.sitemirror.worker.checkpoint;
+
+import io.sitemirror.worker.kafka.TransactionClient;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.group.GroupWriter;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
+
+/** The clock and the I/O that all shards of a worker share. */
+record ShardContext(
+        Scheduler scheduler,
+        LogReader logs,
+        TransactionClient transactions,
+        GroupWriter writer,
+        OffsetTranslator offsets,
+        ProblemRegistry problems) {}

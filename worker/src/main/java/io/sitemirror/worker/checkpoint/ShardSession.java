@@ -1,0 +1,204 @@
+package io.sitemirror.worker.checkpoint;
+
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
+import io.sitemirror.worker.runtime.Cancellable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The I/O of one producer epoch of a shard. The first failure ends the session, and no callback runs after the end: the
+ * owner discards its memory and starts again from the stored state, so recovery and takeover are the same path.
+ */
+final class ShardSession {
+    private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(15);
+    private static final int MAX_BATCH_SIZE = 512 << 10;
+
+    private final Map<TopicPartition, Integer> sequences = new HashMap<>();
+    private final List<Cancellable> reads = new ArrayList<>();
+    private final ShardContext context;
+    private final ShardId shard;
+    private final String routingGroup;
+    private final Consumer<KafkaException> onFailure;
+    private @Nullable ProducerIdentity producer;
+    private boolean closed;
+
+    ShardSession(ShardContext context, ShardId shard, Consumer<KafkaException> onFailure) {
+        this.context = context;
+        this.shard = shard;
+        this.onFailure = onFailure;
+        routingGroup = shard.findRoutingGroup();
+    }
+
+    /** Fences earlier owners, and commits an empty transaction whose markers delimit what they wrote. */
+    void fenceShard(Runnable onSuccess) {
+        context.transactions()
+                .initProducer(
+                        shard.getTransactionalId(),
+                        TRANSACTION_TIMEOUT,
+                        guardCallback(identity -> {
+                            producer = identity;
+                            beginTransaction(() -> addPartitions(
+                                    List.of(shard.getStatePartition()), () -> endTransaction(true, onSuccess)));
+                        }),
+                        this::fail);
+    }
+
+    ProducerIdentity getProducer() {
+        return Objects.requireNonNull(producer);
+    }
+
+    boolean isOwnMarker(LogBatch batch) {
+        return batch.isMarker()
+                && batch.producerId() == getProducer().producerId()
+                && batch.producerEpoch() == getProducer().epoch();
+    }
+
+    void beginTransaction(Runnable onSuccess) {
+        context.transactions().addOffsets(getProducer(), routingGroup, guardTask(onSuccess), this::fail);
+    }
+
+    void commitOffsets(
+            String group,
+            Map<TopicPartition, OffsetAndMetadata> offsets,
+            Consumer<Map<TopicPartition, KafkaException>> onResult) {
+        context.writer()
+                .commitOffsets(getProducer(), routingGroup, group, offsets, guardCallback(onResult), this::fail);
+    }
+
+    /** Appends to the shard's two topics in the open transaction. */
+    void storeRecords(List<KeyValue> stateRecords, List<KeyValue> clampedRecords, Runnable onSuccess) {
+        addPartitions(
+                clampedRecords.isEmpty()
+                        ? List.of(shard.getStatePartition())
+                        : List.of(shard.getStatePartition(), shard.getClampedPartition()),
+                () -> appendRecords(
+                        shard.getStatePartition(),
+                        stateRecords,
+                        () -> appendRecords(shard.getClampedPartition(), clampedRecords, onSuccess)));
+    }
+
+    void endTransaction(boolean commit, Runnable onSuccess) {
+        context.transactions().endTransaction(getProducer(), commit, guardTask(onSuccess), this::fail);
+    }
+
+    void findOffsetsEpochEnd(int leaderEpoch, Consumer<LogPosition> onResult) {
+        reads.add(context.logs().findEpochEnd(shard.getOffsetsPartition(), leaderEpoch, onResult, this::fail));
+    }
+
+    LogCursor openCursor(TopicPartition partition, long offset, IsolationLevel isolation, Consumer<LogChunk> onChunk) {
+        LogCursor cursor = context.logs()
+                .openCursor(
+                        new TopicIdPartition(Uuid.ZERO_UUID, partition),
+                        LogPosition.ofOffset(offset),
+                        isolation,
+                        new LogListener() {
+                            @Override
+                            public void onChunk(LogChunk chunk) {
+                                onChunk.accept(chunk);
+                            }
+
+                            @Override
+                            public void onRecordsDeleted(long firstLostOffset, long logStartOffset) {
+                                // The topic is compacted, so the deleted records were obsolete.
+                            }
+
+                            @Override
+                            public void onTruncation(long previousOffset, LogPosition divergence) {
+                                fail(new KafkaException(partition + " was truncated from offset " + previousOffset
+                                        + " to " + divergence.offset()));
+                            }
+
+                            @Override
+                            public void onError(KafkaException error) {
+                                fail(new KafkaException("Cannot read " + partition + ": " + error, error));
+                            }
+                        });
+        reads.add(cursor);
+        return cursor;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void fail(KafkaException failure) {
+        if (!closed) {
+            close();
+            onFailure.accept(failure);
+        }
+    }
+
+    void close() {
+        closed = true;
+        reads.forEach(Cancellable::cancel);
+    }
+
+    private void addPartitions(List<TopicPartition> partitions, Runnable onSuccess) {
+        context.transactions()
+                .addPartitions(
+                        getProducer(),
+                        partitions,
+                        guardCallback(rejections -> {
+                            if (rejections.isEmpty()) {
+                                onSuccess.run();
+                            } else {
+                                fail(new KafkaException("Cannot write " + rejections));
+                            }
+                        }),
+                        this::fail);
+    }
+
+    private void appendRecords(TopicPartition partition, List<KeyValue> records, Runnable onSuccess) {
+        if (records.isEmpty()) {
+            onSuccess.run();
+            return;
+        }
+        int recordCount = 0;
+        for (int size = 0; recordCount < records.size() && size < MAX_BATCH_SIZE; recordCount++) {
+            KeyValue record = records.get(recordCount);
+            size += record.key().length + (record.value() == null ? 0 : record.value().length);
+        }
+        List<KeyValue> remainingRecords = records.subList(recordCount, records.size());
+        context.writer()
+                .appendRecords(
+                        getProducer(),
+                        partition,
+                        sequences.getOrDefault(partition, 0),
+                        records.subList(0, recordCount),
+                        guardCallback(nextSequence -> {
+                            sequences.put(partition, nextSequence);
+                            appendRecords(partition, remainingRecords, onSuccess);
+                        }),
+                        this::fail);
+    }
+
+    private <T> Consumer<T> guardCallback(Consumer<T> callback) {
+        return result -> guardTask(() -> callback.accept(result)).run();
+    }
+
+    private Runnable guardTask(Runnable task) {
+        return () -> {
+            if (!closed) {
+                task.run();
+            }
+        };
+    }
+}

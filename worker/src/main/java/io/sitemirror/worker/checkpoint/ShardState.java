@@ -1,0 +1,272 @@
+package io.sitemirror.worker.checkpoint;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.kafka.group.Subscription;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The groups of one shard, the transitions of their positions, and the work that those transitions cause. */
+final class ShardState {
+    /** Names one part of a group's subscription. */
+    record SubscriptionKey(GroupState group, String key) {}
+
+    final Map<String, GroupState> groups = new LinkedHashMap<>();
+    final Set<PositionState> positionsToConvert = new LinkedHashSet<>();
+    final Set<PositionState> positionsToExport = new LinkedHashSet<>();
+    final Set<PositionState> positionsToTranslate = new LinkedHashSet<>();
+    final Set<PositionState> positionsToStore = new LinkedHashSet<>();
+    final Set<PositionState> clampedPositionsToStore = new LinkedHashSet<>();
+    final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
+    final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
+
+    private final Map<TopicPartition, List<PositionState>> positionsByPartition = new HashMap<>();
+    private final Scheduler clock;
+    private MirrorScope scope;
+
+    ShardState(MirrorScope scope, Scheduler clock) {
+        this.scope = scope;
+        this.clock = clock;
+    }
+
+    /** Removes and returns all elements, in time proportional to their number and not to the set's capacity. */
+    static <T> List<T> drainQueue(Set<T> queue) {
+        if (queue.isEmpty()) {
+            return List.of();
+        }
+        List<T> elements = List.copyOf(queue);
+        elements.forEach(queue::remove);
+        return elements;
+    }
+
+    MirrorScope getScope() {
+        return scope;
+    }
+
+    /** Applies {@code newScope} and evaluates every position again. */
+    void setScope(MirrorScope newScope) {
+        scope = newScope;
+        for (GroupState group : groups.values()) {
+            group.applyScope(scope);
+            groupsToSeed.add(group);
+            group.positions.values().forEach(this::requestEvaluation);
+            positionsToExport.addAll(group.positions.values());
+        }
+    }
+
+    GroupState getOrCreateGroup(String name) {
+        return groups.computeIfAbsent(name, unused -> new GroupState(name, scope, clock.getNanoTime()));
+    }
+
+    PositionState getOrCreatePosition(String groupName, TopicPartition partition) {
+        GroupState group = getOrCreateGroup(groupName);
+        PositionState position = group.positions.get(partition);
+        if (position == null) {
+            position = new PositionState(
+                    group, new TopicPartition(partition.topic().intern(), partition.partition()));
+            group.positions.put(position.partition, position);
+            positionsByPartition
+                    .computeIfAbsent(position.partition, unused -> new ArrayList<>(1))
+                    .add(position);
+        }
+        return position;
+    }
+
+    List<PositionState> getPositions(TopicPartition partition) {
+        return positionsByPartition.getOrDefault(partition, List.of());
+    }
+
+    void removePosition(PositionState position) {
+        setUnclamped(position, null);
+        position.checkpoints.clear();
+        position.group.positions.remove(position.partition);
+        positionsByPartition.computeIfPresent(position.partition, (partition, positions) -> {
+            positions.remove(position);
+            return positions.isEmpty() ? null : positions;
+        });
+        markChanged(position);
+    }
+
+    void requestEvaluation(PositionState position) {
+        positionsToTranslate.add(position);
+        if (position.unconvertedCommit != null) {
+            positionsToConvert.add(position);
+        }
+    }
+
+    /** Records what the broker holds, without treating it as the application's progress. */
+    void setCommittedOffset(PositionState position, long offset, String metadata, boolean imported) {
+        position.committedOffset = offset;
+        position.metadataHash = metadata.hashCode();
+        position.imported = imported;
+        if (position.unclamped != null) {
+            clampedPositionsToStore.add(position);
+        }
+        markChanged(position);
+    }
+
+    /** Applies a commit of the translator. */
+    void applyTranslation(PositionState position, GroupRecord.OffsetCommit commit) {
+        if (position.hasOwnCommit() && position.group.getSubscribedTopics().contains(position.partition.topic())) {
+            position.displacedOffset = position.committedOffset;
+        }
+        position.refreshDue = false;
+        position.discardUnconvertedCommits();
+        setCommittedOffset(position, commit.offset(), commit.metadata(), true);
+    }
+
+    /** Applies a commit of an application or an operator. */
+    void applyCommit(PositionState position, GroupRecord.OffsetCommit commit, long timeMs) {
+        position.commitTimeMs = timeMs;
+        if (position.displacedOffset != PositionState.NO_OFFSET) {
+            // The members are alive and have not rebalanced, so they never read the translation.
+            setUnclamped(position, null);
+            setCommittedOffset(position, position.displacedOffset, commit.metadata(), false);
+            position.displacedOffset = PositionState.NO_OFFSET;
+        }
+        if (commit.offset() == position.committedOffset && !isMetadataUpdate(position, commit)) {
+            if (position.imported) {
+                positionsToTranslate.add(position);
+            }
+            return;
+        }
+        if (position.committedOffset == PositionState.NO_OFFSET) {
+            groupsToSeed.add(position.group);
+        }
+        boolean rewind =
+                position.committedOffset == PositionState.NO_OFFSET || commit.offset() < position.committedOffset;
+        Generation generation = Selection.assignGeneration(
+                position.getGenerations(),
+                scope.site(),
+                position.group.owner,
+                position.imported,
+                rewind,
+                clock.getCurrentTimeMillis());
+        if (rewind) {
+            setUnclamped(position, null);
+            position.earlierUnconvertedCommit = null;
+        } else if (position.earlierUnconvertedCommit == null) {
+            position.earlierUnconvertedCommit = position.unconvertedCommit;
+        }
+        String metadata = commit.metadata().length() > Checkpoint.MAX_METADATA_LENGTH ? "" : commit.metadata();
+        position.unconvertedCommit =
+                new PositionState.LocalCommit(generation, commit.offset(), commit.leaderEpoch(), metadata);
+        setCommittedOffset(position, commit.offset(), commit.metadata(), false);
+    }
+
+    /** Applies the expiry or deletion of the committed offset. A translation is then committed again. */
+    void applyRemoval(PositionState position) {
+        if (position.hasOwnCommit() || position.selectGenerations().includesSite(scope.site())) {
+            retireLocalCheckpoint(position);
+        }
+        position.displacedOffset = PositionState.NO_OFFSET;
+        setUnclamped(position, null);
+        setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
+    }
+
+    void applySubscription(GroupState group, String key, @Nullable Subscription subscription) {
+        group.setSubscription(key, subscription);
+        subscriptionsToStore.add(new SubscriptionKey(group, key));
+        groupsToSeed.add(group);
+        for (PositionState position : group.positions.values()) {
+            position.displacedOffset = PositionState.NO_OFFSET;
+            if (position.translationState != TranslationState.LOCAL) {
+                positionsToTranslate.add(position);
+            }
+        }
+    }
+
+    /** Replaces the checkpoint of another site. */
+    void mergeCheckpoint(PositionState position, Checkpoint checkpoint) {
+        Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
+        if (checkpoint.equals(previous)) {
+            return;
+        }
+        if (previous == null || !previous.generation().equals(checkpoint.generation())) {
+            // A new generation may be a rewind.
+            setUnclamped(position, null);
+        }
+        position.putCheckpoint(checkpoint);
+        markChanged(position);
+    }
+
+    void setLocalCheckpoint(PositionState position, Checkpoint checkpoint) {
+        position.putCheckpoint(checkpoint);
+        position.group.exportNanos = clock.getNanoTime();
+        positionsToExport.add(position);
+        positionsToStore.add(position);
+        positionsToTranslate.add(position);
+    }
+
+    void retireLocalCheckpoint(PositionState position) {
+        position.discardUnconvertedCommits();
+        Checkpoint local = position.findCheckpoint(scope.site());
+        if (local != null && local.generation().kind() != Generation.Kind.RETIRED) {
+            setLocalCheckpoint(
+                    position, new Checkpoint(local.generation().toRetired(), local.position(), local.metadata()));
+        }
+    }
+
+    /** Makes the committed offset this site's checkpoint, because it is in use here after it expired at its source. */
+    void adoptCommittedOffset(PositionState position) {
+        String metadata = position.checkpoints.stream()
+                .map(Checkpoint::metadata)
+                .filter(text -> text.hashCode() == position.metadataHash)
+                .findFirst()
+                .orElse("");
+        position.unconvertedCommit = new PositionState.LocalCommit(
+                createGeneration(position, Generation.Kind.COMMIT),
+                position.committedOffset,
+                OriginPosition.UNKNOWN_EPOCH,
+                metadata);
+        setCommittedOffset(position, position.committedOffset, metadata, false);
+    }
+
+    /** Ends a conflict: the position that this site holds, its own or the lowest, supersedes all others. */
+    void resolveConflict(PositionState position) {
+        Checkpoint current = position.findCheckpoint(position.source);
+        if (current != null
+                && position.unconvertedCommit == null
+                && position.selectGenerations().isConflict()) {
+            setLocalCheckpoint(
+                    position,
+                    new Checkpoint(
+                            createGeneration(position, Generation.Kind.COMMIT),
+                            current.position(),
+                            current.metadata()));
+        }
+    }
+
+    Generation createGeneration(PositionState position, Generation.Kind kind) {
+        return Generation.createAfter(position.getGenerations(), scope.site(), 0, kind, clock.getCurrentTimeMillis());
+    }
+
+    void setUnclamped(PositionState position, @Nullable OriginPosition unclamped) {
+        if (!Objects.equals(position.unclamped, unclamped)) {
+            position.unclamped = unclamped;
+            positionsToStore.add(position);
+            clampedPositionsToStore.add(position);
+        }
+    }
+
+    /** An unchanged offset is progress only if it changes the metadata of this site's own, current commit. */
+    private boolean isMetadataUpdate(PositionState position, GroupRecord.OffsetCommit commit) {
+        return !position.imported
+                && commit.metadata().hashCode() != position.metadataHash
+                && position.selectGenerations().includesSite(scope.site());
+    }
+
+    private void markChanged(PositionState position) {
+        positionsToStore.add(position);
+        requestEvaluation(position);
+    }
+}

@@ -1,0 +1,166 @@
+package io.sitemirror.worker.checkpoint;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.link.Connection;
+import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.ReconnectingConnection;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.proto.CheckpointRequest;
+import io.sitemirror.worker.proto.CheckpointUpdate;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Subscribes this worker's shards to the checkpoints of one other site, with one connection per position owner there.
+ *
+ * <p>A source shard's checkpoints are accepted only from its assigned owner, and each change of owner or connection
+ * starts with the full state, so a delayed update of a previous owner cannot replace a newer one.
+ */
+final class SiteImporter {
+    /** All commits before {@code completeNanos} have arrived for the local shards in {@code targets}. */
+    private record Coverage(Map<Integer, PositionShard> targets, long completeNanos) {}
+
+    private final Map<WorkerInfo, Session> sessions = new LinkedHashMap<>();
+    private final Map<Integer, Coverage> coverageBySourceShard = new HashMap<>();
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final String localSite;
+    private final String sourceSite;
+    private List<WorkerInfo> owners = List.of();
+    private Map<Integer, PositionShard> targets = Map.of();
+    private int targetShardCount = 1;
+
+    SiteImporter(Transport transport, Scheduler scheduler, String localSite, String sourceSite) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.localSite = localSite;
+        this.sourceSite = sourceSite;
+    }
+
+    /** Sets the source's position owners, and the running local shards by index. Neither is modified afterwards. */
+    void setEndpoints(List<WorkerInfo> newOwners, Map<Integer, PositionShard> newTargets) {
+        if (owners.equals(newOwners) && targets.equals(newTargets)) {
+            return;
+        }
+        owners = newOwners;
+        targets = newTargets;
+        targets.values().forEach(shard -> targetShardCount = shard.id.count());
+        Set<WorkerInfo> workers = new LinkedHashSet<>(targets.isEmpty() ? List.of() : owners);
+        for (Session session : List.copyOf(sessions.values())) {
+            if (!workers.contains(session.worker)) {
+                session.connection.close();
+                sessions.remove(session.worker);
+            }
+        }
+        workers.forEach(worker -> sessions.computeIfAbsent(worker, Session::new).sendSubscription());
+    }
+
+    /** Returns the time before which all commits of the source have reached {@code shard}, or null if there is none. */
+    @Nullable
+    Long getReceivedNanos(PositionShard shard) {
+        long receivedNanos = Long.MAX_VALUE;
+        for (int index = 0; index < owners.size(); index++) {
+            // With equal shard counts, a group has the same shard at both sites.
+            if (owners.size() != targetShardCount || index == shard.id.index()) {
+                Coverage coverage = coverageBySourceShard.get(index);
+                if (coverage == null || !shard.equals(coverage.targets().get(shard.id.index()))) {
+                    return null;
+                }
+                receivedNanos = Math.min(receivedNanos, coverage.completeNanos());
+            }
+        }
+        return owners.isEmpty() ? null : receivedNanos;
+    }
+
+    void close() {
+        setEndpoints(List.of(), Map.of());
+    }
+
+    private static ByteString encodeBits(IntStream indexes) {
+        BitSet bits = new BitSet();
+        indexes.forEach(bits::set);
+        return ByteString.copyFrom(bits.toByteArray());
+    }
+
+    private final class Session implements ConnectionHandler {
+        private final WorkerInfo worker;
+        private final Connection connection;
+        private CheckpointDecoder decoder = new CheckpointDecoder(localSite, sourceSite);
+        private Map<Integer, PositionShard> polledTargets = Map.of();
+        private long pollNanos;
+
+        Session(WorkerInfo worker) {
+            this.worker = worker;
+            connection = new ReconnectingConnection(
+                    transport, scheduler, sourceSite, worker::address, Service.CHECKPOINTS, this);
+        }
+
+        @Override
+        public void onOpen() {
+            sendSubscription();
+            sendPoll();
+        }
+
+        @Override
+        public void onMessage(ByteBuf message) throws IOException {
+            CheckpointUpdate update =
+                    CheckpointUpdate.parseFrom(MessageCompression.decompress(ByteBufUtil.getBytes(message)));
+            for (CheckpointDecoder.Row row : decoder.decodeUpdate(update)) {
+                PositionShard target = targets.get(ClampedPosition.getGroupPartition(row.group(), targetShardCount));
+                if (target != null && ownsShard(ClampedPosition.getGroupPartition(row.group(), owners.size()))) {
+                    target.receiveCheckpoint(row.group(), row.partition(), row.checkpoint());
+                }
+            }
+            Coverage coverage = new Coverage(
+                    polledTargets,
+                    Math.min(
+                            scheduler.getNanoTime(),
+                            pollNanos + TimeUnit.MILLISECONDS.toNanos(update.getCompleteAfterMs())));
+            BitSet.valueOf(update.getCompleteShards().toByteArray()).stream()
+                    .filter(this::ownsShard)
+                    .forEach(index -> coverageBySourceShard.put(index, coverage));
+            sendPoll();
+        }
+
+        @Override
+        public void onClose(Throwable cause) {
+            decoder = new CheckpointDecoder(localSite, sourceSite);
+        }
+
+        void sendSubscription() {
+            connection.send(CheckpointRequest.newBuilder()
+                    .setSubscribe(CheckpointRequest.Shards.newBuilder()
+                            .setTargetShardCount(targetShardCount)
+                            .setTargetShards(
+                                    encodeBits(targets.keySet().stream().mapToInt(Integer::intValue)))
+                            .setSourceShards(
+                                    encodeBits(IntStream.range(0, owners.size()).filter(this::ownsShard))))
+                    .build());
+        }
+
+        private void sendPoll() {
+            polledTargets = targets;
+            pollNanos = scheduler.getNanoTime();
+            connection.send(CheckpointRequest.newBuilder().setPoll(true).build());
+        }
+
+        private boolean ownsShard(int index) {
+            return index < owners.size() && owners.get(index).equals(worker);
+        }
+    }
+}

@@ -1,0 +1,221 @@
+package io.sitemirror.worker.checkpoint;
+
+import com.google.protobuf.MessageLite;
+import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
+import io.sitemirror.worker.kafka.group.Subscription;
+import io.sitemirror.worker.proto.CheckpointGeneration;
+import io.sitemirror.worker.proto.StoredCheckpointKey;
+import io.sitemirror.worker.proto.StoredPositionBlock;
+import io.sitemirror.worker.proto.StoredPositionBlock.Position;
+import io.sitemirror.worker.proto.StoredShardProgress;
+import io.sitemirror.worker.proto.StoredSubscription;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between a {@link ShardState} and the records of the checkpoint topic. */
+final class StateCodec {
+    private static final byte FORMAT_VERSION = 1;
+
+    /** Partitions per record, which keeps a record with the longest metadata below the topic's message limit. */
+    private static final int BLOCK_SIZE = 16;
+
+    private record Block(GroupState group, String topic, int index) {}
+
+    private StateCodec() {}
+
+    /** Returns the records for all changes since the last call, followed by {@code progress}. */
+    static List<KeyValue> drainChanges(ShardState state, StoredShardProgress progress) {
+        Set<Block> blocks = new LinkedHashSet<>();
+        for (PositionState position : ShardState.drainQueue(state.positionsToStore)) {
+            blocks.add(
+                    new Block(position.group, position.partition.topic(), position.partition.partition() / BLOCK_SIZE));
+        }
+        List<KeyValue> records = new ArrayList<>();
+        blocks.forEach(block -> records.add(encodeBlock(block)));
+        ShardState.drainQueue(state.subscriptionsToStore)
+                .forEach(key -> records.add(encodeSubscription(key.group(), key.key())));
+        records.add(createRecord(StoredCheckpointKey.newBuilder().setProgress(true), progress));
+        return records;
+    }
+
+    /** Returns the records of {@link ClampedPosition#TOPIC} for all changes since the last call. */
+    static List<KeyValue> drainClampedChanges(ShardState state) {
+        return ShardState.drainQueue(state.clampedPositionsToStore).stream()
+                .map(position -> new KeyValue(
+                        ClampedPosition.encodeKey(position.group.name, position.partition),
+                        position.unclamped == null
+                                ? null
+                                : new ClampedPosition(position.unclamped, position.committedOffset).encodeValue()))
+                .toList();
+    }
+
+    /** Loads the latest value of each key into the empty {@code state}, and returns the stored progress. */
+    static StoredShardProgress restoreState(Map<ByteBuffer, ByteBuffer> records, ShardState state) throws IOException {
+        StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
+        Map<CheckpointGeneration, Generation> generations = new HashMap<>();
+        for (Map.Entry<ByteBuffer, ByteBuffer> record : records.entrySet()) {
+            StoredCheckpointKey key = StoredCheckpointKey.parseFrom(skipVersion(record.getKey()));
+            ByteBuffer value = skipVersion(record.getValue());
+            if (key.hasProgress()) {
+                progress = StoredShardProgress.parseFrom(value);
+            } else if (key.hasSubscription()) {
+                StoredSubscription stored = StoredSubscription.parseFrom(value);
+                GroupState group = state.getOrCreateGroup(key.getGroup());
+                group.leaderEpoch = Math.max(group.leaderEpoch, stored.getLeaderEpoch());
+                group.setSubscription(
+                        key.getSubscription(),
+                        new Subscription(
+                                stored.getHasMembers(), Set.copyOf(stored.getTopicsList()), stored.getPattern()));
+            } else if (key.hasTopic()) {
+                StoredPositionBlock block = StoredPositionBlock.parseFrom(value);
+                BlockTables tables = new BlockTables(
+                        block.getGenerationsList().stream()
+                                .map(stored -> generations.computeIfAbsent(stored, Generation::fromProto))
+                                .toList(),
+                        block.getTopicIdsList().stream()
+                                .map(TopicIds::fromProto)
+                                .toList());
+                for (Position stored : block.getPositionsList()) {
+                    tables.restorePosition(
+                            stored,
+                            state.getOrCreatePosition(
+                                    key.getGroup(), new TopicPartition(key.getTopic(), stored.getPartition())));
+                }
+            }
+        }
+        return progress;
+    }
+
+    private static KeyValue encodeBlock(Block block) {
+        StoredPositionBlock.Builder value = StoredPositionBlock.newBuilder();
+        BlockTables tables = new BlockTables(new ArrayList<>(), new ArrayList<>());
+        for (int index = 0; index < BLOCK_SIZE; index++) {
+            PositionState position =
+                    block.group().positions.get(new TopicPartition(block.topic(), block.index() * BLOCK_SIZE + index));
+            if (position != null) {
+                value.addPositions(tables.encodePosition(position));
+            }
+        }
+        tables.generations().forEach(generation -> value.addGenerations(generation.toProto()));
+        tables.topicIds().forEach(topicId -> value.addTopicIds(TopicIds.toProto(topicId)));
+        return createRecord(
+                StoredCheckpointKey.newBuilder()
+                        .setGroup(block.group().name)
+                        .setTopic(block.topic())
+                        .setBlockIndex(block.index()),
+                value.getPositionsCount() == 0 ? null : value.build());
+    }
+
+    private static KeyValue encodeSubscription(GroupState group, String key) {
+        Subscription subscription = group.subscriptions.get(key);
+        return createRecord(
+                StoredCheckpointKey.newBuilder().setGroup(group.name).setSubscription(key),
+                subscription == null
+                        ? null
+                        : StoredSubscription.newBuilder()
+                                .setHasMembers(subscription.hasMembers())
+                                .addAllTopics(subscription.topics())
+                                .setPattern(subscription.pattern())
+                                .setLeaderEpoch(group.leaderEpoch)
+                                .build());
+    }
+
+    private static KeyValue createRecord(StoredCheckpointKey.Builder key, @Nullable MessageLite value) {
+        return new KeyValue(prependVersion(key.build()), value == null ? null : prependVersion(value));
+    }
+
+    private static byte[] prependVersion(MessageLite message) {
+        return ByteBuffer.allocate(1 + message.getSerializedSize())
+                .put(FORMAT_VERSION)
+                .put(message.toByteArray())
+                .array();
+    }
+
+    private static ByteBuffer skipVersion(ByteBuffer bytes) throws IOException {
+        ByteBuffer content = bytes.duplicate();
+        if (!content.hasRemaining() || content.get() != FORMAT_VERSION) {
+            throw new IOException("A record does not have format version " + FORMAT_VERSION + "; upgrade this worker");
+        }
+        return content;
+    }
+
+    /** The values that the positions of one block share. */
+    private record BlockTables(List<Generation> generations, List<Uuid> topicIds) {
+        Position encodePosition(PositionState position) {
+            Position.Builder stored = Position.newBuilder()
+                    .setPartition(position.partition.partition())
+                    .setCommittedOffset(position.committedOffset)
+                    .setMetadataHash(position.metadataHash)
+                    .setRecordOffset(position.recordOffset)
+                    .setImported(position.imported)
+                    .setCommitTimeMs(position.commitTimeMs)
+                    .setRetirementTimeMs(position.retirementTimeMs);
+            for (Checkpoint checkpoint : position.checkpoints) {
+                stored.addCheckpoints(encodeOrigin(checkpoint.position())
+                        .setGenerationIndex(findOrAdd(generations, checkpoint.generation()))
+                        .setMetadata(checkpoint.metadata()));
+            }
+            PositionState.LocalCommit commit = position.unconvertedCommit;
+            if (commit != null) {
+                stored.addCheckpoints(StoredPositionBlock.Entry.newBuilder()
+                        .setGenerationIndex(findOrAdd(generations, commit.generation()))
+                        .setOffset(commit.offset())
+                        .setLeaderEpoch(commit.leaderEpoch())
+                        .setMetadata(commit.metadata()));
+            }
+            if (position.unclamped != null) {
+                stored.setUnclamped(encodeOrigin(position.unclamped));
+            }
+            return stored.build();
+        }
+
+        void restorePosition(Position stored, PositionState position) {
+            position.committedOffset = stored.getCommittedOffset();
+            position.metadataHash = stored.getMetadataHash();
+            position.recordOffset = stored.getRecordOffset();
+            position.imported = stored.getImported();
+            position.commitTimeMs = stored.getCommitTimeMs();
+            position.retirementTimeMs = stored.getRetirementTimeMs();
+            position.unclamped = stored.hasUnclamped() ? decodeOrigin(stored.getUnclamped()) : null;
+            for (StoredPositionBlock.Entry entry : stored.getCheckpointsList()) {
+                Generation generation = generations.get(entry.getGenerationIndex());
+                if (entry.hasTopicIdIndex()) {
+                    position.putCheckpoint(new Checkpoint(generation, decodeOrigin(entry), entry.getMetadata()));
+                } else {
+                    position.unconvertedCommit = new PositionState.LocalCommit(
+                            generation, entry.getOffset(), entry.getLeaderEpoch(), entry.getMetadata());
+                }
+            }
+        }
+
+        private StoredPositionBlock.Entry.Builder encodeOrigin(OriginPosition origin) {
+            return StoredPositionBlock.Entry.newBuilder()
+                    .setTopicIdIndex(findOrAdd(topicIds, origin.topicId()))
+                    .setLeaderEpoch(origin.leaderEpoch())
+                    .setOffset(origin.offset());
+        }
+
+        private OriginPosition decodeOrigin(StoredPositionBlock.Entry entry) {
+            return new OriginPosition(topicIds.get(entry.getTopicIdIndex()), entry.getLeaderEpoch(), entry.getOffset());
+        }
+
+        private static <T> int findOrAdd(List<T> table, T value) {
+            if (!table.contains(value)) {
+                table.add(value);
+            }
+            return table.indexOf(value);
+        }
+    }
+}

@@ -1,0 +1,246 @@
+package io.sitemirror.worker.checkpoint;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which offset each position should have at this site, and whether it may be committed now. */
+final class TranslationPlanner {
+    /**
+     * A consumer that uses {@code assign()} is visible only by its commits. This timeout exceeds the default auto-commit
+     * interval of 5 s, and leaves time to translate within 10 s after such a consumer has moved away.
+     */
+    static final long ACTIVITY_TIMEOUT_MS = 7_000;
+
+    /** Consumers cannot fetch a position while a transaction holds it, so transactions are kept short. */
+    private static final int MAX_GROUPS_PER_TRANSACTION = 500;
+
+    private static final int MAX_WRITES_PER_TRANSACTION = 20_000;
+    private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long REJECTION_RETRY_INTERVAL_NANOS =
+            Duration.ofSeconds(3).toNanos();
+
+    /**
+     * An offset to commit.
+     *
+     * @param replacedRecordOffset the position's record offset at the time of the decision
+     */
+    record Write(PositionState position, Checkpoint checkpoint, LocalPosition local, long replacedRecordOffset) {
+        @Nullable
+        OriginPosition getUnclamped() {
+            boolean isClamped = local.kind() == LocalPosition.Kind.CLAMPED
+                    && checkpoint.generation().kind() == Generation.Kind.COMMIT;
+            return isClamped && !position.selectGenerations().independent() ? checkpoint.position() : null;
+        }
+    }
+
+    private static final Comparator<Write> POSITION_ORDER = Comparator.<Write>comparingLong(
+                    write -> write.local().offset())
+            .thenComparingLong(write -> write.checkpoint().position().offset());
+
+    private final Set<PositionState> deferredPositions = new LinkedHashSet<>();
+    private final Set<PositionState> rejectedPositions = new LinkedHashSet<>();
+    private final ShardState state;
+    private final ShardSummary summary;
+    private final OffsetTranslator offsets;
+    private final Scheduler clock;
+    private int minMemberLeaderEpoch = -1;
+    private long retryNanos = Long.MIN_VALUE;
+    private long rejectionRetryNanos = Long.MIN_VALUE;
+
+    TranslationPlanner(ShardState state, ShardSummary summary, OffsetTranslator offsets, Scheduler clock) {
+        this.state = state;
+        this.summary = summary;
+        this.offsets = offsets;
+        this.clock = clock;
+    }
+
+    /** Presumes that members are dead unless their group has a record with at least {@code leaderEpoch}. */
+    void setMinMemberLeaderEpoch(int leaderEpoch) {
+        minMemberLeaderEpoch = leaderEpoch;
+    }
+
+    /** Evaluates queued positions until the queue is empty or one transaction is full. */
+    List<Write> planWrites() {
+        long nowNanos = clock.getNanoTime();
+        if (nowNanos >= retryNanos) {
+            retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+            state.positionsToTranslate.addAll(ShardState.drainQueue(deferredPositions));
+        }
+        if (nowNanos >= rejectionRetryNanos) {
+            rejectionRetryNanos = nowNanos + REJECTION_RETRY_INTERVAL_NANOS;
+            state.positionsToTranslate.addAll(ShardState.drainQueue(rejectedPositions));
+        }
+        List<Write> writes = new ArrayList<>();
+        Set<GroupState> groups = new HashSet<>();
+        while (!state.positionsToTranslate.isEmpty()
+                && writes.size() < MAX_WRITES_PER_TRANSACTION
+                && groups.size() < MAX_GROUPS_PER_TRANSACTION) {
+            PositionState position = state.positionsToTranslate.iterator().next();
+            Write write = rejectedPositions.contains(position) ? null : evaluatePosition(position);
+            state.positionsToTranslate.remove(position);
+            if (write != null) {
+                writes.add(write);
+                groups.add(position.group);
+            }
+        }
+        return writes;
+    }
+
+    /** Returns whether nothing has happened since {@code write} was planned that it must not overwrite. */
+    boolean isStillValid(Write write) {
+        return write.position().recordOffset == write.replacedRecordOffset()
+                && !isProtected(
+                        write.position(), write.checkpoint().generation().kind());
+    }
+
+    void rejectWrite(Write write, KafkaException error) {
+        rejectedPositions.add(write.position());
+        summary.reportRejection(write.position(), write.checkpoint().getSite(), error);
+    }
+
+    /** Records that the broker holds the offset of {@code write}. */
+    void confirmWrite(Write write) {
+        boolean isSeed = write.checkpoint().generation().kind() == Generation.Kind.SEED;
+        summary.setState(
+                write.position(),
+                isSeed ? TranslationState.SEEDED : toState(write.local()),
+                write.checkpoint().getSite(),
+                write.position().selectGenerations());
+    }
+
+    /** Returns whether the group reads the partition at this site. */
+    boolean isActive(PositionState position) {
+        return hasMembers(position)
+                || position.openCommitCount > 0
+                || Math.abs(clock.getCurrentTimeMillis() - position.commitTimeMs) < ACTIVITY_TIMEOUT_MS;
+    }
+
+    private @Nullable Write evaluatePosition(PositionState position) {
+        Selection selection = position.selectGenerations();
+        if (selection.getKind() == Generation.Kind.RETIRED
+                && position.committedOffset != PositionState.NO_OFFSET
+                && isActive(position)) {
+            state.adoptCommittedOffset(position);
+            selection = position.selectGenerations();
+        }
+        Generation.Kind kind = selection.getKind();
+        String site = state.getScope().site();
+        if (kind == Generation.Kind.RETIRED) {
+            state.retireLocalCheckpoint(position);
+        }
+        if (selection.independent()) {
+            state.setUnclamped(position, null);
+        }
+        boolean isAbsent = position.committedOffset == PositionState.NO_OFFSET;
+        if (!position.group.included
+                || position.group.isShareGroup()
+                || selection.winners().isEmpty()
+                || (isAbsent && kind == Generation.Kind.RETIRED)) {
+            summary.setState(position, TranslationState.NONE, "", selection);
+        } else if (kind == Generation.Kind.SEED
+                ? position.hasOwnCommit() || selection.includesSite(site)
+                : selection.includesSite(site) && (position.hasOwnCommit() || position.unconvertedCommit != null)) {
+            summary.setState(position, TranslationState.LOCAL, site, selection);
+        } else if (!state.getScope().includesPartition(position.partition)) {
+            summary.setState(
+                    position,
+                    TranslationState.NO_PARTITION,
+                    selection.winners().get(0).site(),
+                    selection);
+        } else if (isProtected(position, kind)) {
+            if (!hasMembers(position)) {
+                deferredPositions.add(position);
+            }
+            summary.setState(
+                    position,
+                    TranslationState.ACTIVE,
+                    selection.winners().get(0).site(),
+                    selection);
+        } else {
+            return translatePosition(position, selection);
+        }
+        return null;
+    }
+
+    private @Nullable Write translatePosition(PositionState position, Selection selection) {
+        Write write = findLowestTranslation(position, selection);
+        if (write == null) {
+            summary.setState(
+                    position,
+                    TranslationState.PENDING,
+                    selection.winners().get(0).site(),
+                    selection);
+            return null;
+        }
+
+        boolean retired = selection.getKind() == Generation.Kind.RETIRED;
+        if (retired
+                && position.imported
+                && write.local().kind() == LocalPosition.Kind.RAISED
+                && position.committedOffset <= write.local().offset()) {
+            // Following the log start would keep the offset from expiring.
+            summary.setState(position, TranslationState.NONE, "", selection);
+            return null;
+        }
+        if (position.imported
+                && position.committedOffset == write.local().offset()
+                && position.metadataHash == write.checkpoint().metadata().hashCode()
+                && (retired || !position.refreshDue)) {
+            state.setUnclamped(position, write.getUnclamped());
+            confirmWrite(write);
+            return null;
+        }
+        return write;
+    }
+
+    /** Compares in local offsets, because origin offsets of different incarnations or leader epochs have no order. */
+    private @Nullable Write findLowestTranslation(PositionState position, Selection selection) {
+        Write lowest = null;
+        for (Generation winner : selection.winners()) {
+            Checkpoint checkpoint = Objects.requireNonNull(position.findCheckpoint(winner.site()));
+            LocalPosition local = offsets.toLocal(position.partition, checkpoint.position());
+            if (local == null) {
+                return null;
+            }
+            Write write = new Write(position, checkpoint, local, position.recordOffset);
+            if (lowest == null || POSITION_ORDER.compare(write, lowest) < 0) {
+                lowest = write;
+            }
+        }
+        return lowest;
+    }
+
+    /** An active group still gets a position that it lacks, because a restart without one would skip records. */
+    private boolean isProtected(PositionState position, Generation.Kind kind) {
+        boolean fillsGap = position.committedOffset == PositionState.NO_OFFSET
+                && kind == Generation.Kind.COMMIT
+                && position.openCommitCount == 0;
+        return !fillsGap && isActive(position);
+    }
+
+    private boolean hasMembers(PositionState position) {
+        return position.group.leaderEpoch >= minMemberLeaderEpoch
+                && position.group.getSubscribedTopics().contains(position.partition.topic());
+    }
+
+    private static TranslationState toState(LocalPosition local) {
+        return switch (local.kind()) {
+            case EXACT -> TranslationState.EXACT;
+            case CLAMPED -> TranslationState.CLAMPED;
+            case RAISED -> TranslationState.RAISED;
+            case DIVERGED -> TranslationState.DIVERGED;
+        };
+    }
+}

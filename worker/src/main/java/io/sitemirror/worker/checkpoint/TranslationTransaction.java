@@ -1,0 +1,150 @@
+package io.sitemirror.worker.checkpoint;
+
+import io.sitemirror.worker.checkpoint.TranslationPlanner.Write;
+import io.sitemirror.worker.proto.StoredShardProgress;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * One transaction of a shard.
+ *
+ * <ol>
+ *   <li>Commit the planned offsets.
+ *   <li>Wait until the tail has read them, and thus every local commit that they would replace.
+ *   <li>Abort if such a commit or a new member intervened. Later commits prevail by record offset.
+ *   <li>Store the changed state, which already reflects the new offsets, and commit.
+ *   <li>Wait until the tail has read the marker.
+ * </ol>
+ */
+final class TranslationTransaction {
+    /** The broker appends a request's offsets as one batch, which is limited to 1 MiB by default. */
+    private static final int MAX_REQUEST_SIZE = 256 << 10;
+
+    private static final int RECORD_OVERHEAD = 80;
+
+    private final List<Write> acceptedWrites = new ArrayList<>();
+    private final List<Write> writes;
+    private final ShardSession session;
+    private final ShardState state;
+    private final OffsetsTail tail;
+    private final TranslationPlanner planner;
+    private final Supplier<StoredShardProgress> progress;
+    private int pendingRequestCount = 1;
+    private int readWriteCount;
+    private boolean decided;
+    private boolean committed;
+    private boolean ended;
+    private boolean markerRead;
+
+    TranslationTransaction(
+            List<Write> writes,
+            ShardSession session,
+            ShardState state,
+            OffsetsTail tail,
+            TranslationPlanner planner,
+            Supplier<StoredShardProgress> progress) {
+        this.writes = writes;
+        this.session = session;
+        this.state = state;
+        this.tail = tail;
+        this.planner = planner;
+        this.progress = progress;
+    }
+
+    void begin() {
+        session.beginTransaction(() -> {
+            writes.stream()
+                    .collect(Collectors.groupingBy(
+                            write -> write.position().group.name, LinkedHashMap::new, Collectors.toList()))
+                    .forEach(this::commitGroup);
+            pendingRequestCount--;
+            decideIfReady();
+        });
+    }
+
+    /** Continues with step 3 once all responses have arrived and the tail has read all accepted offsets. */
+    void decideIfReady() {
+        if (decided || pendingRequestCount > 0) {
+            return;
+        }
+        for (; readWriteCount < acceptedWrites.size(); readWriteCount++) {
+            if (!tail.hasOpenTranslation(acceptedWrites.get(readWriteCount).position())) {
+                return;
+            }
+        }
+        decided = true;
+        committed = acceptedWrites.stream().allMatch(planner::isStillValid);
+        Runnable endTransaction = () -> session.endTransaction(committed, () -> ended = true);
+        if (committed) {
+            tail.applyOpenTranslations();
+            acceptedWrites.forEach(write -> state.setUnclamped(write.position(), write.getUnclamped()));
+            session.storeRecords(
+                    StateCodec.drainChanges(state, progress.get()),
+                    StateCodec.drainClampedChanges(state),
+                    endTransaction);
+        } else {
+            acceptedWrites.forEach(write -> state.requestEvaluation(write.position()));
+            endTransaction.run();
+        }
+    }
+
+    void onMarkerRead() {
+        markerRead = decided;
+    }
+
+    boolean isFinished() {
+        return ended && markerRead;
+    }
+
+    boolean isCommitted() {
+        return committed;
+    }
+
+    List<Write> getAcceptedWrites() {
+        return acceptedWrites;
+    }
+
+    private void commitGroup(String group, List<Write> groupWrites) {
+        int startIndex = 0;
+        int size = 0;
+        for (int index = 0; index < groupWrites.size(); index++) {
+            Write write = groupWrites.get(index);
+            size += RECORD_OVERHEAD
+                    + group.length()
+                    + write.position().partition.topic().length()
+                    + write.checkpoint().metadata().length();
+            if (size >= MAX_REQUEST_SIZE || index == groupWrites.size() - 1) {
+                sendRequest(group, groupWrites.subList(startIndex, index + 1));
+                startIndex = index + 1;
+                size = 0;
+            }
+        }
+    }
+
+    private void sendRequest(String group, List<Write> requestWrites) {
+        Map<TopicPartition, OffsetAndMetadata> offsets = new LinkedHashMap<>();
+        requestWrites.forEach(write -> offsets.put(
+                write.position().partition,
+                new OffsetAndMetadata(write.local().offset(), write.checkpoint().metadata())));
+        pendingRequestCount++;
+        session.commitOffsets(group, offsets, rejections -> {
+            for (Write write : requestWrites) {
+                KafkaException rejection = rejections.get(write.position().partition);
+                if (rejection == null) {
+                    acceptedWrites.add(write);
+                } else {
+                    planner.rejectWrite(write, rejection);
+                }
+            }
+            pendingRequestCount--;
+            decideIfReady();
+        });
+    }
+}

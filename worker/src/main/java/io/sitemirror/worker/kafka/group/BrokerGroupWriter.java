@@ -1,0 +1,180 @@
+package io.sitemirror.worker.kafka.group;
+
+import io.sitemirror.worker.kafka.BrokerClient;
+import io.sitemirror.worker.kafka.CoordinatorClient;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.TopicMetadata;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
+import org.apache.kafka.common.requests.TxnOffsetCommitResponse;
+
+/** A {@link GroupWriter} for real brokers, in the request versions that keep the producer epoch across commits. */
+public final class BrokerGroupWriter implements GroupWriter {
+    /** A broker handles the requests of one connection serially, including the wait for replication. */
+    private static final int CONNECTION_COUNT = 16;
+
+    private static final int FIRST_CONNECTION_INDEX = 40;
+    private static final Duration METADATA_POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Set<Errors> REJECTIONS = EnumSet.of(
+            Errors.GROUP_AUTHORIZATION_FAILED,
+            Errors.TOPIC_AUTHORIZATION_FAILED,
+            Errors.UNKNOWN_TOPIC_OR_PARTITION,
+            Errors.OFFSET_METADATA_TOO_LARGE,
+            Errors.INVALID_COMMIT_OFFSET_SIZE,
+            Errors.INVALID_GROUP_ID,
+            Errors.GROUP_ID_NOT_FOUND,
+            Errors.ILLEGAL_GENERATION,
+            Errors.UNKNOWN_MEMBER_ID,
+            Errors.UNKNOWN_SERVER_ERROR);
+
+    private final KafkaEventLoop eventLoop;
+    private final BrokerClient brokers;
+    private final CoordinatorClient coordinators;
+    private int requestCount;
+
+    public BrokerGroupWriter(KafkaEventLoop eventLoop) {
+        this.eventLoop = eventLoop;
+        brokers = eventLoop.getBrokerClient();
+        coordinators = new CoordinatorClient(brokers, CoordinatorType.GROUP);
+    }
+
+    @Override
+    public void commitOffsets(
+            ProducerIdentity producer,
+            String routingGroup,
+            String group,
+            Map<TopicPartition, OffsetAndMetadata> offsets,
+            Consumer<Map<TopicPartition, KafkaException>> onResult,
+            Consumer<KafkaException> onFailure) {
+        Map<String, TxnOffsetCommitRequestTopic> topics = new HashMap<>();
+        offsets.forEach((partition, offset) -> topics.computeIfAbsent(
+                        partition.topic(), name -> new TxnOffsetCommitRequestTopic().setName(name))
+                .partitions()
+                .add(new TxnOffsetCommitRequestPartition()
+                        .setPartitionIndex(partition.partition())
+                        .setCommittedOffset(offset.offset())
+                        .setCommittedMetadata(offset.metadata())));
+        TxnOffsetCommitRequestData data = new TxnOffsetCommitRequestData()
+                .setTransactionalId(producer.transactionalId())
+                .setProducerId(producer.producerId())
+                .setProducerEpoch(producer.epoch())
+                .setGroupId(group)
+                .setTopics(List.copyOf(topics.values()));
+        coordinators.send(
+                routingGroup,
+                selectConnection(),
+                TxnOffsetCommitRequest.Builder.forTopicNames(data, false),
+                brokers.getRequestTimeoutMs(),
+                (TxnOffsetCommitResponse response) -> reportCommitResult(response, onResult, onFailure),
+                onFailure);
+    }
+
+    @Override
+    public void appendRecords(
+            ProducerIdentity producer,
+            TopicPartition partition,
+            int baseSequence,
+            List<KeyValue> records,
+            Consumer<Integer> onSuccess,
+            Consumer<KafkaException> onFailure) {
+        long timestampMs = eventLoop.getCurrentTimeMillis();
+        MemoryRecords batch = MemoryRecords.withTransactionalRecords(
+                Compression.NONE,
+                producer.producerId(),
+                producer.epoch(),
+                baseSequence,
+                records.stream()
+                        .map(record -> new SimpleRecord(timestampMs, record.key(), record.value()))
+                        .toArray(SimpleRecord[]::new));
+        ProduceRequestData data = new ProduceRequestData()
+                .setTransactionalId(producer.transactionalId())
+                .setAcks((short) -1)
+                .setTimeoutMs(brokers.getRequestTimeoutMs());
+        data.topicData()
+                .add(new TopicProduceData()
+                        .setName(partition.topic())
+                        .setPartitionData(List.of(new PartitionProduceData()
+                                .setIndex(partition.partition())
+                                .setRecords(batch))));
+        Consumer<ProduceResponse> onResponse = response -> response.errorCounts().keySet().stream()
+                .filter(error -> error != Errors.NONE)
+                .findFirst()
+                .ifPresentOrElse(
+                        error -> {
+                            brokers.getMetadata().requestUpdate(false);
+                            onFailure.accept(error.exception(partition + ": " + error.message()));
+                        },
+                        () -> onSuccess.accept(DefaultRecordBatch.incrementSequence(baseSequence, records.size())));
+        findLeader(
+                partition,
+                eventLoop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(brokers.getRequestTimeoutMs()),
+                leader -> brokers.send(
+                        leader.id(), selectConnection(), ProduceRequest.builder(data, true), onResponse, onFailure),
+                onFailure);
+    }
+
+    private void findLeader(
+            TopicPartition partition, long deadlineNanos, Consumer<Node> onLeader, Consumer<KafkaException> onFailure) {
+        TopicMetadata metadata = brokers.getMetadata();
+        metadata.addTopic(partition.topic());
+        Optional<Node> leader = metadata.currentLeader(partition).leader;
+        if (leader.isPresent()) {
+            onLeader.accept(leader.get());
+        } else if (eventLoop.getNanoTime() > deadlineNanos) {
+            onFailure.accept(Errors.LEADER_NOT_AVAILABLE.exception(partition + " has no leader"));
+        } else {
+            metadata.requestUpdate(false);
+            eventLoop.schedule(METADATA_POLL_INTERVAL, () -> findLeader(partition, deadlineNanos, onLeader, onFailure));
+        }
+    }
+
+    private static void reportCommitResult(
+            TxnOffsetCommitResponse response,
+            Consumer<Map<TopicPartition, KafkaException>> onResult,
+            Consumer<KafkaException> onFailure) {
+        Map<TopicPartition, KafkaException> rejections = new HashMap<>();
+        for (var topic : response.data().topics()) {
+            for (var result : topic.partitions()) {
+                Errors error = Errors.forCode(result.errorCode());
+                if (REJECTIONS.contains(error)) {
+                    rejections.put(new TopicPartition(topic.name(), result.partitionIndex()), error.exception());
+                } else if (error != Errors.NONE) {
+                    onFailure.accept(error.exception());
+                    return;
+                }
+            }
+        }
+        onResult.accept(rejections);
+    }
+
+    private int selectConnection() {
+        return FIRST_CONNECTION_INDEX + Math.floorMod(requestCount++, CONNECTION_COUNT);
+    }
+}
