@@ -20,7 +20,7 @@ final class ParcelEvents {
                     "parcelId=" + UUID,
                     "traceId='" + "%".repeat(32) + "'",
                     "facility={'code':'HUB-@##','dock':'D#'}",
-                    "scanner={'id':" + UUID + ",'serial':'K7W###'}",
+                    "scanner={'id':" + UUID + ",'serial':'K7W#####'}",
                     "service='EXPRESS_24H'|'STANDARD'|'ECONOMY'|'FREIGHT'",
                     "weightGrams=1###|2##|4###",
                     "sizeMm=[3#0,2#0,1#0]",
