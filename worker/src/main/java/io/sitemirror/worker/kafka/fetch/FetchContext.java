@@ -117,7 +117,9 @@ final class FetchContext {
             // The first response after a failure may answer a request that did not name the topic.
             boolean metadataCurrent =
                     backoffMs > INITIAL_BACKOFF_MS && metadata.updateVersion() - firstMetadataVersion >= 2;
-            scheduleAfterError(metadataCurrent ? findTopicError(topic, topicId) : null);
+            KafkaException error = metadataCurrent ? findTopicError(topic, topicId) : null;
+scheduleAfterError(null);
+if (error != null) { onError.accept(error); }
         }
     }
 
