@@ -118,8 +118,10 @@ final class FetchContext {
             boolean metadataCurrent =
                     backoffMs > INITIAL_BACKOFF_MS && metadata.updateVersion() - firstMetadataVersion >= 2;
             KafkaException error = metadataCurrent ? findTopicError(topic, topicId) : null;
-scheduleAfterError(null);
-if (error != null) { onError.accept(error); }
+            scheduleAfterError(null);
+            if (error != null) {
+                onError.accept(error);
+            }
         }
     }
 

@@ -1,0 +1,237 @@
+package io.sitemirror.worker.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.proto.FeedEvent;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+
+class WireFormatTest {
+    private static final int[] LEVELS = {FrameEncoder.RAW_LEVEL, FrameEncoder.RAW_LEVEL, 1, 1, 3};
+
+    @Property(tries = 200)
+    void decodesWhatWasEncoded(@ForAll long seed) throws IOException {
+        List<Object> expected = new ArrayList<>();
+        List<byte[]> frames = encodeRandomFrames(new Random(seed), 19, expected);
+
+        assertThat(decodeFrames(frames)).isEqualTo(expected);
+    }
+
+    @Property(tries = 100)
+    void refusesMutatedFramesOnlyWithIoException(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<byte[]> frames = encodeRandomFrames(random, 5, new ArrayList<>());
+        int refusedCount = 0;
+        for (int mutationCount = 0; mutationCount < 200; mutationCount++) {
+            List<byte[]> mutated = new ArrayList<>(frames);
+            int frameIndex = random.nextInt(frames.size());
+            mutated.set(frameIndex, mutateFrame(frames.get(frameIndex), random));
+            try {
+                decodeFrames(mutated);
+            } catch (IOException expected) {
+                refusedCount++;
+            }
+        }
+        assertThat(refusedCount).isPositive();
+    }
+
+    @Example
+    void refusesOutputBeyondTheDeclaredSize() {
+        byte[] frame =
+                encodeFrames(Unpooled.wrappedBuffer(new byte[100_000]), 1).get(0);
+        Unpooled.wrappedBuffer(frame).setMedium(1, 100);
+
+        assertRefused(List.of(frame), "100");
+    }
+
+    @Example
+    void refusesAZstdWindowAboveTheLimit() {
+        ByteBuf frame =
+                Unpooled.buffer().writeByte(FeedProtocol.ENCODING_ZSTD_START).writeMedium(1);
+        frame.writeIntLE(Zstd.magicNumber()).writeByte(0).writeByte((27 - 10) << 3);
+
+        assertRefused(List.of(ByteBufUtil.getBytes(frame)), "window log");
+    }
+
+    @Example
+    void refusesAPayloadThatNeverEnds() {
+        List<byte[]> frames = encodeFrames(Unpooled.wrappedBuffer(new byte[3 * FeedProtocol.MAX_FRAME_SIZE]), 1);
+        frames.remove(2);
+        while (frames.size() < 100_000) {
+            frames.add(frames.get(1));
+        }
+
+        assertRefused(frames, "decoded frame size");
+    }
+
+    @Example
+    void refusesAHeaderCountBeforeAllocating() {
+        byte[] payload = {1, 0, 0, 0, 2, 0, 0, 0, -1, -1, -1, -1, 7};
+
+        assertRefused(encodeFrames(Unpooled.wrappedBuffer(payload), 1), "field size");
+    }
+
+    @Example
+    void writesNothingOfAnOversizeRecord() {
+        Header[] headers = new Header[FeedProtocol.MAX_RECORD_CREDIT / FeedProtocol.HEADER_OVERHEAD];
+        Arrays.fill(headers, new RecordHeader("", null));
+        PayloadWriter writer = new PayloadWriter();
+        writer.beginBlock(1, new LogPosition(2, 7), "none");
+        int size = writer.getPayload().readableBytes();
+
+        assertThatThrownBy(() -> writer.writeRecord(new LogRecord(9, 0, null, null, headers), 3))
+                .isInstanceOf(RecordTooLargeException.class)
+                .hasMessageContaining("offset 9");
+        assertThat(writer.getPayload().readableBytes()).isEqualTo(size);
+        assertThat(writer.getBlockPosition()).isEqualTo(new LogPosition(2, 7));
+    }
+
+    private static void assertRefused(List<byte[]> frames, String expectedMessage) {
+        assertThatThrownBy(() -> decodeFrames(frames))
+                .isInstanceOf(ProtocolException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private static byte[] mutateFrame(byte[] frame, Random random) {
+        if (random.nextInt(4) == 0) {
+            return Arrays.copyOf(frame, random.nextInt(frame.length + 8));
+        }
+        byte[] mutated = frame.clone();
+        int index = random.nextInt(frame.length);
+        int length = random.nextBoolean() ? 1 : 1 + random.nextInt(10);
+        Arrays.fill(mutated, index, Math.min(index + length, frame.length), (byte) random.nextInt());
+        return mutated;
+    }
+
+    private static List<byte[]> encodeRandomFrames(Random random, int maxSizeLog, List<Object> entries) {
+        List<byte[]> frames = new ArrayList<>();
+        PayloadWriter writer = new PayloadWriter();
+        try (FrameEncoder encoder = new FrameEncoder()) {
+            for (int payloadIndex = 0; payloadIndex < 4; payloadIndex++) {
+                writer.beginPayload();
+                do {
+                    writeRandomBlock(writer, random, maxSizeLog, entries);
+                } while (random.nextBoolean());
+                FeedEvent event =
+                        FeedEvent.newBuilder().setStreamId(random.nextLong()).build();
+                writer.writeEvent(event);
+                entries.add(event);
+                appendFrames(encoder, writer.getPayload(), LEVELS[random.nextInt(LEVELS.length)], frames);
+            }
+        }
+        return frames;
+    }
+
+    private static void writeRandomBlock(PayloadWriter writer, Random random, int maxSizeLog, List<Object> entries) {
+        long streamId = 1 + random.nextLong(1L << 40);
+        String codec = FeedProtocol.CODECS.get(random.nextInt(FeedProtocol.CODECS.size()));
+        LogPosition start = new LogPosition(random.nextInt(-1, 3), random.nextLong(1L << random.nextInt(62)));
+        writer.beginBlock(streamId, start, codec);
+        long offset = start.offset();
+        int epoch = start.leaderEpoch();
+        for (int remainingCount = random.nextInt(5); remainingCount > 0; remainingCount--) {
+            offset += random.nextInt(3);
+            epoch += random.nextInt(2);
+            Header[] headers = new Header[random.nextInt(3)];
+            Arrays.setAll(headers, index -> new RecordHeader("\u00e9\u4e16".repeat(index), createBytes(random, 4)));
+            LogRecord record = new LogRecord(
+                    offset++,
+                    random.nextLong(),
+                    wrapBytes(createBytes(random, 4)),
+                    wrapBytes(createBytes(random, maxSizeLog)),
+                    headers);
+            writer.writeRecord(record, epoch);
+            entries.add(describeRecord(new OriginRecord(
+                    record.offset(), epoch, record.timestamp(), record.key(), record.value(), headers)));
+        }
+        LogPosition next = new LogPosition(epoch + random.nextInt(2), offset + random.nextInt(3));
+        long endOffset = next.offset() + random.nextInt(1000);
+        entries.add(new PayloadReader.Block(
+                streamId, start, codec, List.of(), next, endOffset, writer.endBlock(next, endOffset)));
+    }
+
+    private static byte[] createBytes(Random random, int maxSizeLog) {
+        if (random.nextInt(5) == 0) {
+            return null;
+        }
+        byte[] randomPrefix = new byte[random.nextInt(1 << random.nextInt(maxSizeLog))];
+        random.nextBytes(randomPrefix);
+        return Arrays.copyOf(randomPrefix, 2 * randomPrefix.length);
+    }
+
+    private static ByteBuffer wrapBytes(byte[] bytes) {
+        return bytes == null ? null : ByteBuffer.wrap(bytes);
+    }
+
+    /** Returns the record's fields in a form that compares by value. */
+    private static List<Object> describeRecord(OriginRecord record) {
+        List<Object> fields = new ArrayList<>(
+                Arrays.asList(record.offset(), record.leaderEpoch(), record.timestamp(), record.key(), record.value()));
+        for (Header header : record.headers()) {
+            fields.add(header.key());
+            fields.add(wrapBytes(header.value()));
+        }
+        return fields;
+    }
+
+    private static List<byte[]> encodeFrames(ByteBuf payload, int level) {
+        List<byte[]> frames = new ArrayList<>();
+        try (FrameEncoder encoder = new FrameEncoder()) {
+            appendFrames(encoder, payload, level, frames);
+        }
+        return frames;
+    }
+
+    private static void appendFrames(FrameEncoder encoder, ByteBuf payload, int level, List<byte[]> frames) {
+        while (payload.isReadable()) {
+            ByteBuf frame = encoder.encodeFrame(payload, level);
+            frames.add(ByteBufUtil.getBytes(frame));
+            frame.release();
+        }
+    }
+
+    private static List<Object> decodeFrames(List<byte[]> frames) throws IOException {
+        List<Object> entries = new ArrayList<>();
+        PayloadReader.Handler handler = new PayloadReader.Handler() {
+            @Override
+            public void onBlock(PayloadReader.Block block) {
+                block.records().forEach(record -> entries.add(describeRecord(record)));
+                block.records().clear();
+                entries.add(block);
+            }
+
+            @Override
+            public void onEvent(FeedEvent event) {
+                entries.add(event);
+            }
+        };
+        PayloadReader reader = new PayloadReader();
+        try (FrameDecoder decoder = new FrameDecoder()) {
+            for (byte[] frame : frames) {
+                ByteBuffer payload = decoder.decodeFrame(Unpooled.wrappedBuffer(frame));
+                if (payload != null) {
+                    reader.readPayload(payload, handler);
+                }
+            }
+        }
+        return entries;
+    }
+}

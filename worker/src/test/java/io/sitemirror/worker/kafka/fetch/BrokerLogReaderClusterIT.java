@@ -1,0 +1,79 @@
+package io.sitemirror.worker.kafka.fetch;
+
+import static io.sitemirror.worker.kafka.fetch.LogReaderFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.kafka.fetch.LogReaderFixture.RecordingCursor;
+import io.sitemirror.worker.testing.EmbeddedKafka;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicIdPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Two brokers that compact promptly and refuse fetch sessions, as a broker with a full session cache does. */
+class BrokerLogReaderClusterIT {
+    private static EmbeddedKafka kafka;
+    private static LogReaderFixture fixture;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        kafka = new EmbeddedKafka(
+                2,
+                Map.of(
+                        "max.incremental.fetch.session.cache.slots", "0",
+                        "log.cleaner.backoff.ms", "100"));
+        fixture = new LogReaderFixture(kafka);
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        fixture.close();
+        kafka.close();
+    }
+
+    @Test
+    void followsLeaderChangesWithoutGapsOrDuplicates() throws Exception {
+        TopicIdPartition partition = fixture.createTopic(new NewTopic("moving", Map.of(0, List.of(0))));
+        RecordingCursor cursor = fixture.openCursor(partition, 0);
+        AtomicInteger recordCount = new AtomicInteger();
+        fixture.sendValues(partition, "v" + recordCount.getAndIncrement());
+        cursor.waitForEvents("0:v0");
+        for (int brokerId : List.of(1, 0)) {
+            fixture.admin
+                    .alterPartitionReassignments(Map.of(
+                            partition.topicPartition(), Optional.of(new NewPartitionReassignment(List.of(brokerId)))))
+                    .all()
+                    .get();
+            int previousEpoch = cursor.lastChunk.nextPosition().leaderEpoch();
+            waitUntil(() -> {
+                fixture.sendValues(partition, "v" + recordCount.getAndIncrement());
+                assertThat(cursor.lastChunk.nextPosition().leaderEpoch()).isGreaterThan(previousEpoch);
+            });
+        }
+        cursor.waitForEvents(IntStream.range(0, recordCount.get())
+                .mapToObj(index -> index + ":v" + index)
+                .toArray(String[]::new));
+    }
+
+    @Test
+    void skipsCompactionGapsWithoutReportingLoss() throws Exception {
+        TopicIdPartition partition = fixture.createPartition(
+                Map.of("cleanup.policy", "compact", "segment.bytes", "1048576", "min.cleanable.dirty.ratio", "0"));
+        // Two of these do not fit in one segment.
+        String large = "x".repeat(600_000);
+        for (String value : List.of("a", "b", "c", large, large)) {
+            fixture.sendValues(partition, value);
+        }
+        waitUntil(() -> {
+            RecordingCursor cursor = fixture.openCursor(partition, 1);
+            cursor.waitForEvents("3:" + large, "4:" + large);
+        });
+    }
+}

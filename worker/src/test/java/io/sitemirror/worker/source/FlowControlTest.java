@@ -1,0 +1,146 @@
+package io.sitemirror.worker.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.feed.FeedProtocol;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.source.DataLaneFixture.Subscriber;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.InvalidRecordException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FlowControlTest {
+    private static final int RECORD_SIZE = 20_000;
+    private static final byte[] VALUE = new byte[RECORD_SIZE];
+
+    private final Random random = new Random(1);
+    private final DataLaneFixture lane =
+            new DataLaneFixture(random, reader -> new InterceptingReader(reader, this::interceptChunk));
+    private long fetchedBytes;
+    private long invalidOffset = -1;
+
+    @AfterEach
+    void closeLane() {
+        lane.close();
+    }
+
+    @Test
+    void fillsTheBandwidthDelayProductWithOnePartitionAndDoesNotBlockOthers() {
+        List<Subscriber> subscribers = subscribeAll("orders", 2);
+        Subscriber blocked = subscribers.get(0);
+        blocked.blocked = true;
+        lane.appendRecords("orders", 0, 5000, VALUE);
+        lane.advanceMillis(5000);
+        lane.appendRecords("orders", 1, 5000, VALUE);
+        lane.advanceMillis(5000);
+
+        // 400 Mbit/s of 4:1 compressed records for 180 ms.
+        assertThat(blocked.heldCredit).isBetween(36_000_000, FeedProtocol.MAX_WINDOW_BYTES * 3 / 4);
+        assertThat(subscribers.get(1).timestamps).hasSize(5000);
+        blocked.unblock();
+        lane.advanceMillis(5000);
+        assertThat(blocked.timestamps).hasSize(5000);
+    }
+
+    @Test
+    void boundsMemoryAtBothEndsWhenEveryLivePartitionBurstsAndBlocks() {
+        List<Subscriber> subscribers = subscribeAll("orders", 300);
+        lane.advanceMillis(2000);
+        for (Subscriber subscriber : subscribers) {
+            subscriber.blocked = true;
+            lane.appendRecords("orders", subscriber.partition.partition(), 40, VALUE);
+        }
+        lane.advanceMillis(5000);
+        assertThat(fetchedBytes - countRecords(subscribers) * RECORD_SIZE)
+                .isBetween(1L, FetchAdmission.MAX_BUFFERED_BYTES + (1 << 20));
+
+        // A new connection gets no credit that the blocks of the previous one still hold.
+        lane.assignShards(1);
+        lane.advanceMillis(5000);
+        assertThat(countRecords(subscribers) * RECORD_SIZE).isLessThan(FeedProtocol.MAX_WINDOW_BYTES + (2 << 20));
+
+        subscribers.forEach(Subscriber::unblock);
+        lane.advanceMillis(5000);
+        assertThat(countRecords(subscribers)).isEqualTo(300 * 40);
+    }
+
+    @Test
+    void servesHigherPriorityFirstWithoutStarvingOthers() {
+        lane.network.setRate("north", "harbor", 10_000_000);
+        List<Subscriber> orders = subscribeAll("orders", 40);
+        List<Subscriber> billing = subscribeAll("billing", 40);
+        for (int index = 0; index < 2 * 40 * 40; index++) {
+            byte[] value = new byte[RECORD_SIZE];
+            random.nextBytes(value);
+            lane.appendRecords(index % 2 == 0 ? "orders" : "billing", index / 2 % 40, 1, value);
+        }
+        for (int stepCount = 0; stepCount < 1000 && countRecords(billing) < 1600; stepCount++) {
+            lane.advanceMillis(10);
+        }
+
+        assertThat(countRecords(billing)).isEqualTo(1600);
+        assertThat(countRecords(orders)).isBetween(1L, 400L);
+    }
+
+    @Test
+    void leaderlessPartitionsDoNotDelayOthers() {
+        List<Subscriber> subscribers = subscribeAll("orders", 200);
+        lane.advanceMillis(2000);
+        IntStream.range(0, 199)
+                .forEach(index -> lane.getLog("orders", index).setHealth(SimulatedLog.Health.LEADERLESS));
+        lane.appendRecords("orders", 199, 100, VALUE);
+        lane.assignShards(1);
+        lane.advanceMillis(2000);
+
+        assertThat(subscribers.get(199).timestamps).hasSize(100);
+    }
+
+    @Test
+    void stopsOnlyThePartitionWithAnInvalidBatch() {
+        List<Subscriber> subscribers = subscribeAll("orders", 2);
+        invalidOffset = 3;
+        lane.appendRecords("orders", 0, 5, VALUE);
+        lane.advanceMillis(1000);
+        lane.appendRecords("orders", 1, 2, VALUE);
+        lane.advanceMillis(1000);
+        assertThat(subscribers.get(0).timestamps).containsExactly(0L, 1L, 2L);
+        assertThat(subscribers.get(1).timestamps).containsExactly(0L, 1L);
+        assertThat(lane.problems.getProblems())
+                .extracting(Problem::kind)
+                .containsExactly("origin_partitions_unreadable", "partition_unreadable");
+
+        lane.getLog("orders", 0).deleteRecordsBefore(4);
+        lane.advanceMillis(11_000);
+        assertThat(subscribers.get(0).timestamps).containsExactly(0L, 1L, 2L, 4L);
+        assertThat(lane.problems.getProblems()).isEmpty();
+    }
+
+    private static long countRecords(List<Subscriber> subscribers) {
+        return subscribers.stream()
+                .mapToLong(subscriber -> subscriber.timestamps.size())
+                .sum();
+    }
+
+    private List<Subscriber> subscribeAll(String topic, int partitionCount) {
+        lane.createExportedTopic(topic, partitionCount);
+        return IntStream.range(0, partitionCount)
+                .mapToObj(index -> lane.subscribe(topic, index))
+                .toList();
+    }
+
+    private LogChunk interceptChunk(LogChunk chunk) {
+        fetchedBytes += (long) chunk.batches().size() * RECORD_SIZE;
+        LogBatch invalidBatch = new LogBatch(
+                invalidOffset, invalidOffset, 0, -1, (short) -1, LogBatch.Kind.NON_TRANSACTIONAL, "gzip", 1, () -> {
+                    throw new InvalidRecordException("Injected");
+                });
+        chunk.batches().replaceAll(batch -> batch.baseOffset() == invalidOffset ? invalidBatch : batch);
+        return chunk;
+    }
+}
