@@ -1,0 +1,126 @@
+package io.sitemirror.worker.budget;
+
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.link.Connection;
+import io.sitemirror.worker.proto.LeaseGrant;
+import io.sitemirror.worker.proto.LeaseRequest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's record of one holder. Times are on the leader's clock. */
+final class Lease {
+    private static final long NEVER = Long.MIN_VALUE;
+    private static final int MAX_UNACKNOWLEDGED_GRANTS = 256;
+
+    /** The grants that the holder may still apply, in descending order of rate. */
+    private final Deque<LeaseGrant> unacknowledgedGrants = new ArrayDeque<>();
+
+    private Connection connection;
+    private LeaseRequest request;
+    private long requestNanos;
+    private long lastGrantNanos = NEVER;
+    private long evictionNanos = NEVER;
+    private long grantedRate;
+
+    Lease(Connection connection, LeaseRequest request, long nowNanos) {
+        this.connection = connection;
+        this.request = request;
+        requestNanos = nowNanos;
+    }
+
+    /** Stores {@code newRequest}, unless a request on another connection has overtaken it. */
+    void onRequest(Connection newConnection, LeaseRequest newRequest, long nowNanos) {
+        if (newRequest.getRequestTimeNanos() >= request.getRequestTimeNanos()) {
+            connection = newConnection;
+            request = newRequest;
+            requestNanos = nowNanos;
+            unacknowledgedGrants.removeIf(grant -> grant.getGrantTimeNanos() <= getAcknowledgedNanos());
+        }
+    }
+
+    /** Notes whether {@code assignment}, of the holder's site, shows that the holder cannot extend its lease. */
+    void checkEviction(@Nullable SiteAssignment assignment, long nowNanos) {
+        boolean evicted = assignment != null
+                && assignment.generation() > request.getSiteGeneration()
+                && assignment.workers().stream().noneMatch(worker -> worker.incarnation() == request.getIncarnation());
+        if (!evicted) {
+            evictionNanos = NEVER;
+        } else if (evictionNanos == NEVER) {
+            evictionNanos = nowNanos;
+        }
+    }
+
+    boolean isExpired(long nowNanos) {
+        long expiryNanos = requestNanos + LeaseTiming.MAX_EXTENSION_NANOS;
+        if (evictionNanos != NEVER) {
+            expiryNanos = Math.min(expiryNanos, Math.max(requestNanos, evictionNanos) + LeaseTiming.LEASE_NANOS);
+        }
+        return nowNanos > expiryNanos + LeaseTiming.CLOCK_MARGIN_NANOS;
+    }
+
+    /** Returns whether a grant would reach the holder before it expires. */
+    boolean isResponsive(long nowNanos) {
+        return nowNanos - requestNanos < LeaseTiming.LEASE_NANOS
+                && connection.isWritable()
+                && unacknowledgedGrants.size() < MAX_UNACKNOWLEDGED_GRANTS;
+    }
+
+    /** Returns the highest rate that the holder may be using now, or later without a further grant. */
+    long getCommittedRate() {
+        return Math.max(
+                request.getHeldRate(),
+                unacknowledgedGrants.isEmpty()
+                        ? 0
+                        : unacknowledgedGrants.getFirst().getRate());
+    }
+
+    long getGrantedRate() {
+        return grantedRate;
+    }
+
+    Demand getDemand() {
+        return new Demand(request.getDemandRate(), request.getBacklogged());
+    }
+
+    int getSiteGeneration() {
+        return request.getSiteGeneration();
+    }
+
+    /** Returns a time after which the holder still followed this leader, or {@link Long#MIN_VALUE}. */
+    long getAcknowledgedNanos() {
+        return request.hasAcknowledgedGrantTimeNanos()
+                ? Math.min(request.getAcknowledgedGrantTimeNanos(), lastGrantNanos)
+                : NEVER;
+    }
+
+    /** Sets the holder's rate until {@code authorityEndNanos} at the latest. */
+    void grantRate(long rate, long authorityEndNanos, long nowNanos) {
+        LeaseGrant grant =
+                createGrant(authorityEndNanos, nowNanos).setRate(rate).build();
+        while (!unacknowledgedGrants.isEmpty() && unacknowledgedGrants.getLast().getRate() <= rate) {
+            unacknowledgedGrants.removeLast();
+        }
+        unacknowledgedGrants.add(grant);
+        grantedRate = rate;
+        connection.send(grant);
+    }
+
+    /** Lets the holder keep an unexpired rate until {@code authorityEndNanos} at the latest. */
+    void renewRate(long authorityEndNanos, long nowNanos) {
+        connection.send(createGrant(authorityEndNanos, nowNanos).build());
+    }
+
+    /** Sends a grant without effect, for the holder to acknowledge. */
+    void sendProbe(long nowNanos) {
+        renewRate(requestNanos, nowNanos);
+    }
+
+    private LeaseGrant.Builder createGrant(long authorityEndNanos, long nowNanos) {
+        lastGrantNanos = Math.max(lastGrantNanos + 1, nowNanos);
+        return LeaseGrant.newBuilder()
+                .setGrantTimeNanos(lastGrantNanos)
+                .setRequestTimeNanos(request.getRequestTimeNanos())
+                .setDurationNanos(Math.min(LeaseTiming.LEASE_NANOS, authorityEndNanos - requestNanos));
+    }
+}

@@ -1,0 +1,119 @@
+package io.sitemirror.worker.budget;
+
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.link.Connection;
+import io.sitemirror.worker.proto.LeaseRequest;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The leases of one direction of a link.
+ *
+ * <p>Invariant: a grant never raises the sum of the committed rates above the total. A committed rate falls only when
+ * its holder acknowledges a lower grant or its lease expires.
+ */
+final class LeasePool {
+    private static final int MAX_LEASES = 4_096;
+
+    /** Smaller changes, as a fraction of the total rate, wait for the holder's next request. */
+    private static final double URGENT_CHANGE = 0.004;
+
+    private record HolderId(String site, long incarnation) {}
+
+    private final Map<HolderId, Lease> leases = new LinkedHashMap<>();
+    private long unanimousSinceNanos = Long.MAX_VALUE;
+    private boolean complete;
+
+    Lease recordRequest(Connection connection, LeaseRequest request, long nowNanos) throws ProtocolException {
+        HolderId id = new HolderId(connection.getPeerSite(), request.getIncarnation());
+        if (leases.size() >= MAX_LEASES && !leases.containsKey(id)) {
+            throw new ProtocolException("more than " + MAX_LEASES + " workers request a lease");
+        }
+        Lease lease = leases.computeIfAbsent(id, key -> new Lease(connection, request, nowNanos));
+        lease.onRequest(connection, request, nowNanos);
+        return lease;
+    }
+
+    void removeExpiredLeases(Map<String, SiteAssignment> assignments, long nowNanos) {
+        leases.forEach((id, lease) -> lease.checkEviction(assignments.get(id.site), nowNanos));
+        leases.values().removeIf(lease -> lease.isExpired(nowNanos));
+    }
+
+    /**
+     * Returns the latest time after which every worker of {@code sites} followed this leader and knew the same
+     * generation of its site as {@code assignments}, or {@link Long#MIN_VALUE}.
+     */
+    long getUnanimousNanos(List<String> sites, Map<String, SiteAssignment> assignments) {
+        long unanimousNanos = Long.MAX_VALUE;
+        for (String site : sites) {
+            SiteAssignment assignment = assignments.get(site);
+            if (assignment == null) {
+                return Long.MIN_VALUE;
+            }
+            for (WorkerInfo worker : assignment.workers()) {
+                Lease lease = leases.get(new HolderId(site, worker.incarnation()));
+                if (lease == null || lease.getSiteGeneration() != assignment.generation()) {
+                    return Long.MIN_VALUE;
+                }
+                unanimousNanos = Math.min(unanimousNanos, lease.getAcknowledgedNanos());
+            }
+        }
+        return unanimousNanos;
+    }
+
+    /**
+     * Returns whether the pool includes every lease of earlier leaders. That holds once all members of {@code sites}
+     * have reported and the leases of evicted workers have expired, or once no earlier lease can have been extended.
+     *
+     * @param predecessorEndNanos the end of every earlier leader's authority
+     */
+    boolean checkCompleteness(
+            List<String> sites, Map<String, SiteAssignment> assignments, long predecessorEndNanos, long nowNanos) {
+        if (!complete) {
+            boolean unanimous = getUnanimousNanos(sites, assignments) > nowNanos - LeaseTiming.LEASE_NANOS;
+            unanimousSinceNanos = unanimous ? Math.min(unanimousSinceNanos, nowNanos) : Long.MAX_VALUE;
+            boolean evictedLeasesExpired =
+                    unanimousSinceNanos < nowNanos - LeaseTiming.LEASE_NANOS - LeaseTiming.CLOCK_MARGIN_NANOS;
+            complete = predecessorEndNanos
+                    < (evictedLeasesExpired ? nowNanos : nowNanos - LeaseTiming.MAX_EXTENSION_NANOS);
+        }
+        return complete;
+    }
+
+    /** Moves the rates towards their fair shares, answers {@code requester}, and tells others of large changes. */
+    void grantRates(long totalRate, Lease requester, long authorityEndNanos, long nowNanos) {
+        List<Lease> responsiveLeases = new ArrayList<>();
+        long allocatableRate = totalRate;
+        long freeRate = totalRate;
+        for (Lease lease : leases.values()) {
+            freeRate -= lease.getCommittedRate();
+            if (lease.isResponsive(nowNanos)) {
+                responsiveLeases.add(lease);
+            } else {
+                allocatableRate -= lease.getCommittedRate();
+            }
+        }
+        long[] shares = ShareAllocator.allocateShares(
+                Math.max(0, allocatableRate),
+                responsiveLeases.stream().map(Lease::getDemand).toList());
+        for (int index = 0; index < shares.length; index++) {
+            Lease lease = responsiveLeases.get(index);
+            long committedRate = lease.getCommittedRate();
+            // The excess that a lower budget causes does not reduce a holder below its share.
+            long maxRate = Math.max(Math.min(lease.getGrantedRate(), committedRate), committedRate + freeRate);
+            long rate = Math.min(shares[index], maxRate);
+            if (lease.equals(requester) || isUrgentChange(lease.getGrantedRate(), rate, totalRate)) {
+                lease.grantRate(rate, authorityEndNanos, nowNanos);
+                freeRate -= lease.getCommittedRate() - committedRate;
+            }
+        }
+    }
+
+    private static boolean isUrgentChange(long oldRate, long newRate, long totalRate) {
+        return Math.abs(newRate - oldRate) > Math.max(totalRate * URGENT_CHANGE, oldRate / 10.0);
+    }
+}

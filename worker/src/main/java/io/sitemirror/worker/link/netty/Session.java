@@ -1,0 +1,301 @@
+package io.sitemirror.worker.link.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.link.pacing.LinkPacers;
+import io.sitemirror.worker.link.pacing.WireSize;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The protocol state of one socket.
+ *
+ * <pre>
+ * HANDSHAKE: both preambles, then TLS, which must prove the site that the peer's preamble claims
+ * AUTHENTICATED: the client sends OPEN, and the server answers with OPEN or CLOSE
+ * OPEN: messages and receipts, until a CLOSE frame, a failure or the idle timeout
+ * CLOSED
+ * </pre>
+ *
+ * No message is sent or delivered before OPEN. Closing resets the socket and discards its buffers, so the side that
+ * sends CLOSE leaves that to its peer.
+ */
+final class Session extends SimpleChannelInboundHandler<ByteBuf> {
+    /** Timeouts count calls of {@link #checkTimeouts}, so that a pause of this process does not count against the peer. */
+    static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+    private static final long IDLE_TICKS = Transport.IDLE_TIMEOUT.dividedBy(TICK_INTERVAL);
+    private static final long KEEP_ALIVE_TICKS = 3;
+    private static final long HANDSHAKE_TICKS = Duration.ofSeconds(10).dividedBy(TICK_INTERVAL);
+    private static final long CLOSE_TICKS = Duration.ofSeconds(60).dividedBy(TICK_INTERVAL);
+
+    /** Receives the state changes of sessions. */
+    interface Observer {
+        /** Attaches a handler to an accepted connection, or returns false if {@code service} has no listener. */
+        boolean acceptConnection(Service service, NettyConnection connection);
+
+        void onOpen(Session session);
+
+        void onClose(Session session, boolean wasOpen, Throwable cause);
+    }
+
+    private enum State {
+        HANDSHAKE,
+        AUTHENTICATED,
+        OPEN,
+        CLOSED
+    }
+
+    private final Queue<ByteBuf> earlyMessages = new ArrayDeque<>();
+    private final Channel channel;
+    private final Preamble localPreamble;
+    private final NettyConnection connection;
+    private final TrafficCounters.Counter counter;
+    private final Observer observer;
+    private final FrameSender sender;
+    private final FrameReceiver receiver;
+    private State state = State.HANDSHAKE;
+    private @Nullable Preamble peerPreamble;
+    private List<X509Certificate> peerCertificates = List.of();
+    private boolean client;
+    private boolean closeRequested;
+    private long remainingTicks = HANDSHAKE_TICKS;
+    private long ticksSinceReceive;
+    private long ticksSinceSend;
+
+    Session(
+            Channel channel,
+            Preamble localPreamble,
+            NettyConnection connection,
+            TrafficCounters counters,
+            Observer observer) {
+        this.channel = channel;
+        this.localPreamble = localPreamble;
+        this.connection = connection;
+        this.observer = observer;
+        counter = counters.getCounter(connection.getPeerSite(), localPreamble.service());
+        sender = new FrameSender(channel, localPreamble.service(), connection, counter);
+        receiver = new FrameReceiver(channel, sender, connection);
+        channel.pipeline().addFirst(sender.getGate());
+    }
+
+    String getPeerSite() {
+        return connection.getPeerSite();
+    }
+
+    Channel getChannel() {
+        return channel;
+    }
+
+    boolean isClient() {
+        return client;
+    }
+
+    /** Charges the SYN and its first retransmission, which are sent even if the connection never opens. */
+    void chargeConnectionAttempt() {
+        sender.chargeBytes(2L * WireSize.HEADER_SIZE);
+    }
+
+    void startClientHandshake(@Nullable TlsCredentials credentials) {
+        client = true;
+        channel.pipeline().addLast(new PreambleDecoder(this::checkPreamble));
+        startHandshake(credentials);
+    }
+
+    void startServerHandshake(@Nullable TlsCredentials credentials, Preamble preamble) throws ProtocolException {
+        // The answer precedes the check, so that an incompatible client can name the cause too.
+        startHandshake(credentials);
+        checkPreamble(preamble);
+    }
+
+    void selectPacer(LinkPacers pacers) {
+        sender.setPacer(pacers.findPacer(getPeerSite()));
+    }
+
+    /** Closes the session if {@code credentials} do not trust the peer's certificate. */
+    void checkTrust(@Nullable TlsCredentials credentials) {
+        if (localPreamble.tlsEnabled() != (credentials != null)) {
+            abort(new IOException("tls.enabled has changed"));
+        } else if (credentials != null && !peerCertificates.isEmpty()) {
+            try {
+                credentials.checkTrust(peerCertificates);
+            } catch (CertificateException e) {
+                abort(e);
+            }
+        }
+    }
+
+    void sendMessage(ByteBuf message) {
+        switch (state) {
+            case HANDSHAKE, AUTHENTICATED -> earlyMessages.add(message);
+            case OPEN -> sender.sendMessage(message);
+            case CLOSED -> message.release();
+        }
+    }
+
+    void updateAutoRead() {
+        channel.config().setAutoRead(!connection.isInboundQueueFull());
+    }
+
+    void closeGracefully() {
+        closeRequested = true;
+        if (state == State.OPEN) {
+            remainingTicks = CLOSE_TICKS;
+            sender.sendClose("");
+        } else if (earlyMessages.isEmpty()) {
+            abort(new EOFException("closed before the connection was open"));
+        }
+    }
+
+    void abort(Throwable cause) {
+        if (state == State.CLOSED) {
+            return;
+        }
+        boolean wasOpen = state == State.OPEN;
+        state = State.CLOSED;
+        if (wasOpen) {
+            counter.connectionCount.decrementAndGet();
+        }
+        sender.getGate().closeSocket();
+        earlyMessages.forEach(ByteBuf::release);
+        earlyMessages.clear();
+        sender.close();
+        receiver.close();
+        observer.onClose(this, wasOpen, cause);
+        connection.onClose(cause);
+    }
+
+    void checkTimeouts() {
+        ticksSinceReceive =
+                sender.getGate().pollReceived() || !channel.config().isAutoRead() ? 0 : ticksSinceReceive + 1;
+        ticksSinceSend = sender.getGate().pollSent() ? 0 : ticksSinceSend + 1;
+        if (ticksSinceReceive >= IDLE_TICKS) {
+            abort(new SocketTimeoutException("nothing received for " + Transport.IDLE_TIMEOUT.toMillis() + " ms"));
+        } else if (--remainingTicks <= 0) {
+            abort(new SocketTimeoutException(closeRequested ? "closing timed out" : "the handshake timed out"));
+        } else if (state == State.OPEN && ticksSinceSend >= KEEP_ALIVE_TICKS) {
+            receiver.sendReceipt();
+        } else if (state == State.OPEN) {
+            receiver.scheduleReceiptIfDue();
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+        int type = frame.readUnsignedByte();
+        ByteBuf payload = frame.skipBytes(Frames.HEADER_SIZE - 1);
+        if (type == Frames.CLOSE) {
+            abort(new EOFException(
+                    "closed by the peer" + (payload.isReadable() ? ": " + Frames.readText(payload) : "")));
+        } else if (state == State.OPEN) {
+            receiver.onFrame(type, payload);
+            updateAutoRead();
+        } else if (state == State.AUTHENTICATED && type == Frames.OPEN) {
+            onOpenFrame(payload);
+        } else if (state != State.CLOSED) {
+            throw new ProtocolException("unexpected frame of type " + type + " in state " + state);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
+        if (event instanceof SslHandshakeCompletionEvent completion && state == State.HANDSHAKE) {
+            // A failure also arrives as an exception, after the alert for the peer has been written.
+            if (completion.isSuccess()) {
+                peerCertificates =
+                        TlsCredentials.authenticatePeer(channel.pipeline().get(SslHandler.class), getPeerSite());
+                onAuthenticated();
+            }
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        sender.requestTransmission();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        abort(new EOFException("the peer closed the socket"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        abort(cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause);
+    }
+
+    private void startHandshake(@Nullable TlsCredentials credentials) {
+        channel.write(Unpooled.wrappedBuffer(localPreamble.encode()));
+        if (credentials != null) {
+            channel.pipeline().addLast(credentials.createHandler(client));
+        }
+        channel.pipeline().addLast(Frames.createDecoder(), this);
+        sender.requestTransmission();
+    }
+
+    private void checkPreamble(Preamble preamble) throws ProtocolException {
+        localPreamble.checkCompatibility(preamble);
+        if (!preamble.site().equals(getPeerSite())) {
+            throw new ProtocolException(
+                    "expected a worker of site '" + getPeerSite() + "', found '" + preamble.site() + "'");
+        }
+        peerPreamble = preamble;
+        if (!localPreamble.tlsEnabled()) {
+            onAuthenticated();
+        }
+    }
+
+    private void onAuthenticated() {
+        if (state == State.HANDSHAKE) {
+            state = State.AUTHENTICATED;
+            if (client) {
+                sendOpenFrame();
+            }
+        }
+    }
+
+    private void sendOpenFrame() {
+        channel.writeAndFlush(Frames.createFrame(Frames.OPEN, localPreamble.encode()));
+    }
+
+    private void onOpenFrame(ByteBuf payload) throws ProtocolException {
+        if (peerPreamble == null || !peerPreamble.equals(Preamble.decode(payload))) {
+            throw new ProtocolException("the OPEN frame differs from the preamble");
+        }
+        if (!client && !observer.acceptConnection(localPreamble.service(), connection)) {
+            sender.sendClose("service " + localPreamble.service() + " is not running");
+            return;
+        }
+        state = State.OPEN;
+        remainingTicks = Long.MAX_VALUE;
+        counter.connectionCount.incrementAndGet();
+        observer.onOpen(this);
+        connection.onOpen();
+        if (!client) {
+            sendOpenFrame();
+        }
+        while (!earlyMessages.isEmpty()) {
+            sendMessage(earlyMessages.remove());
+        }
+        if (closeRequested) {
+            closeGracefully();
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.sitemirror.worker.link.pacing;
+
+import io.sitemirror.worker.config.LinkConfig;
+
+/**
+ * Divides one direction of a budget into the leased rate, the workers' reserves and a margin, in bytes per second. The
+ * margin covers the token buckets' bursts (1% of the leased rate) and traffic that is charged after it was sent.
+ */
+public final class BudgetSplit {
+    private static final double USABLE_FRACTION = 0.985;
+    private static final long MIN_TOTAL_RESERVE = 64_000;
+
+    private BudgetSplit() {}
+
+    /** Returns the limit for the sum of all leases. */
+    public static long getLeasableRate(LinkConfig link) {
+        return (long) (link.budget().toBytesPerSecond() * USABLE_FRACTION) - getTotalReserve(link);
+    }
+
+    /** Returns what each of the {@code workerCount} workers of {@code site} may send without a lease. */
+    static long getWorkerReserve(LinkConfig link, String site, int workerCount) {
+        int siteCount = link.site().equals(site) ? 1 : link.peers().size();
+        return getTotalReserve(link) / siteCount / workerCount;
+    }
+
+    private static long getTotalReserve(LinkConfig link) {
+        long budget = link.budget().toBytesPerSecond();
+        return Math.max(budget / 100, Math.min(MIN_TOTAL_RESERVE, budget / 4));
+    }
+}

@@ -1,0 +1,60 @@
+package io.sitemirror.worker.link.pacing;
+
+import io.sitemirror.worker.config.LinkConfig;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's pacers, by link. The transport sends through them, and the budget gives them leases. */
+public final class LinkPacers {
+    /** The site size from which a worker computes its reserve until it has an assignment. */
+    private static final int ASSUMED_WORKER_COUNT = 8;
+
+    private final Map<String, Pacer> pacersByLink = new HashMap<>();
+    private final Map<String, Pacer> pacersByPeerSite = new HashMap<>();
+    private final String site;
+    private final Scheduler scheduler;
+    private Map<String, LinkConfig> links = Map.of();
+    private int workerCount = ASSUMED_WORKER_COUNT;
+
+    public LinkPacers(String site, Scheduler scheduler) {
+        this.site = site;
+        this.scheduler = scheduler;
+    }
+
+    /** Returns the thread that owns this object and its pacers. This method is thread-safe. */
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    public void setLinks(Map<String, LinkConfig> newLinks) {
+        links = newLinks;
+        pacersByLink.keySet().retainAll(links.keySet());
+        pacersByPeerSite.clear();
+        links.forEach((name, link) -> {
+            Pacer pacer = getPacer(name);
+            pacer.setReserve(BudgetSplit.getWorkerReserve(link, site, workerCount));
+            if (link.site().equals(site)) {
+                link.peers().forEach(peer -> pacersByPeerSite.put(peer, pacer));
+            } else if (link.peers().contains(site)) {
+                pacersByPeerSite.put(link.site(), pacer);
+            }
+        });
+    }
+
+    /** Sets the number of workers that share this site's reserves. */
+    public void setWorkerCount(int newWorkerCount) {
+        workerCount = newWorkerCount;
+        setLinks(links);
+    }
+
+    public Pacer getPacer(String linkName) {
+        return pacersByLink.computeIfAbsent(linkName, name -> new Pacer(scheduler));
+    }
+
+    /** Returns the pacer for traffic to {@code peerSite}, or null if no link limits that traffic. */
+    public @Nullable Pacer findPacer(String peerSite) {
+        return pacersByPeerSite.get(peerSite);
+    }
+}

@@ -1,0 +1,184 @@
+package io.sitemirror.worker.link.pacing;
+
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides one worker's {@link Allowance} for one link among its connections: by priority, then round robin.
+ *
+ * <p>Bytes that wait in a socket or a network queue reach the wire together with later ones. When such a queue has
+ * drained, the pacer therefore charges its content a second time, within the same second.
+ */
+public final class Pacer {
+    /**
+     * Cumulative counters from which demand is estimated.
+     *
+     * @param unusedBytes leased bytes that expired unused
+     * @param throttleCount how often traffic had to wait or caused a debt
+     */
+    public record Usage(long usedBytes, long unusedBytes, long throttleCount) {}
+
+    private static final int MIN_WRITE_SIZE = 256;
+    private static final int MIN_QUANTUM = 11 * WireSize.PACKET_SIZE;
+    private static final int MAX_QUANTUM = 256 << 10;
+    private static final long MIN_WAIT_NANOS = 1_000_000;
+    private static final long MAX_WAIT_NANOS = 25_000_000;
+    private static final long SAMPLE_INTERVAL_NANOS = 10_000_000;
+    private static final long COMPENSATION_INTERVAL_NANOS = 400_000_000;
+
+    private final Set<PacedFlow> flows = new LinkedHashSet<>();
+    private final Set<PacedFlow> waitingFlows = new LinkedHashSet<>();
+    private final Scheduler scheduler;
+    private final Allowance allowance;
+    private Cancellable retryTimer = () -> {};
+    private boolean transmitting;
+    private long throttleCount;
+    private long lastSampleNanos;
+    private long lastCompensationNanos;
+    private long peakDelayedBytes;
+
+    Pacer(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        lastSampleNanos = scheduler.getNanoTime();
+        lastCompensationNanos = lastSampleNanos;
+        allowance = new Allowance(lastSampleNanos);
+    }
+
+    public void addFlow(PacedFlow flow) {
+        flows.add(flow);
+    }
+
+    public void removeFlow(PacedFlow flow) {
+        flows.remove(flow);
+        waitingFlows.remove(flow);
+    }
+
+    /** Lets {@code flow} transmit, now or later, until it has no sendable bytes. */
+    public void requestTransmission(PacedFlow flow) {
+        waitingFlows.add(flow);
+        serveFlows();
+    }
+
+    /** Charges bytes that the kernel sent by itself, such as acknowledgements and retransmissions. */
+    public void chargeBytes(long wireBytes) {
+        getAllowance().consume(wireBytes, Priority.DATA);
+        if (allowance.hasDebt()) {
+            throttleCount++;
+        }
+        sampleFlows();
+    }
+
+    /** Returns whether charged bytes outrun the lease, so that the traffic that causes them has to stop. */
+    public boolean isDebtOverLimit() {
+        return getAllowance().isDebtOverLimit();
+    }
+
+    /** Replaces the lease. {@code expiryNanos} is on the scheduler's clock. */
+    public void setLease(long bytesPerSecond, long expiryNanos) {
+        getAllowance().setLease(bytesPerSecond, expiryNanos);
+        serveFlows();
+    }
+
+    /** Returns the leased rate in bytes per second, which is 0 after the lease has expired. */
+    public long getRate() {
+        return getAllowance().getRate();
+    }
+
+    public Usage getUsage() {
+        return new Usage(getAllowance().getConsumedBytes(), allowance.getOverflowBytes(), throttleCount);
+    }
+
+    void setReserve(long bytesPerSecond) {
+        getAllowance().setReserve(bytesPerSecond);
+    }
+
+    private Allowance getAllowance() {
+        allowance.advanceTime(scheduler.getNanoTime());
+        return allowance;
+    }
+
+    private void serveFlows() {
+        if (transmitting) {
+            return;
+        }
+        transmitting = true;
+        try {
+            retryTimer.cancel();
+            sampleFlows();
+            PacedFlow flow = selectFlow();
+            while (flow != null && serveFlow(flow)) {
+                flow = selectFlow();
+            }
+        } finally {
+            transmitting = false;
+        }
+    }
+
+    private @Nullable PacedFlow selectFlow() {
+        waitingFlows.removeIf(flow -> flow.getSendableBytes() == 0);
+        PacedFlow selected = null;
+        for (PacedFlow flow : waitingFlows) {
+            if (selected == null || flow.getPriority().compareTo(selected.getPriority()) < 0) {
+                selected = flow;
+            }
+        }
+        return selected;
+    }
+
+    /** Gives {@code flow} one turn, or schedules a retry and returns false. */
+    private boolean serveFlow(PacedFlow flow) {
+        Priority priority = flow.getPriority();
+        long availableBytes = getAllowance().getAvailableBytes(priority);
+        long quantum = clamp(allowance.getRate() / 500, MIN_QUANTUM, MAX_QUANTUM);
+        long bucketSize = allowance.getBucketSize();
+        // Waiting for only a part of the bucket leaves the rest to absorb a late timer.
+        long efficientSize = Math.min(bucketSize / 2, Math.max(WireSize.PACKET_SIZE, bucketSize / 5));
+        long requiredBytes =
+                Math.min(WireSize.addHeaders(flow.getSendableBytes()), clamp(efficientSize, MIN_WRITE_SIZE, quantum));
+        if (availableBytes < requiredBytes) {
+            throttleCount++;
+            long waitNanos = (requiredBytes - availableBytes + 1) * 1_000_000_000 / Math.max(1, allowance.getRate());
+            retryTimer = scheduler.schedule(
+                    Duration.ofNanos(clamp(waitNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS)), this::serveFlows);
+            return false;
+        }
+        waitingFlows.remove(flow);
+        waitingFlows.add(flow);
+        int maxWireSize = (int) Math.min(availableBytes, quantum);
+        int maxBytes = WireSize.addHeaders(flow.getSendableBytes()) <= maxWireSize
+                ? (int) flow.getSendableBytes()
+                : WireSize.getMaxPayloadSize(maxWireSize);
+        long wireBytes = WireSize.addHeaders(flow.transmit(maxBytes));
+        getAllowance().consume(wireBytes, priority);
+        return true;
+    }
+
+    /** Runs on traffic instead of a timer, so that an idle link costs nothing. */
+    private void sampleFlows() {
+        long nowNanos = scheduler.getNanoTime();
+        if (nowNanos - lastSampleNanos < SAMPLE_INTERVAL_NANOS) {
+            return;
+        }
+        lastSampleNanos = nowNanos;
+        long delayedBytes = 0;
+        for (PacedFlow flow : flows) {
+            delayedBytes += flow.sampleDelayedBytes();
+        }
+        peakDelayedBytes = Math.max(peakDelayedBytes, delayedBytes);
+        if (nowNanos - lastCompensationNanos >= COMPENSATION_INTERVAL_NANOS) {
+            // A saturated bucket is empty, so its share of the margin is free for a queue of the same size.
+            long drainedBytes = peakDelayedBytes - delayedBytes - getAllowance().getBucketSize();
+            allowance.consume(Math.max(0, drainedBytes), Priority.DATA);
+            lastCompensationNanos = nowNanos;
+            peakDelayedBytes = delayedBytes;
+        }
+    }
+
+    private static long clamp(long value, long min, long max) {
+        return Math.max(min, Math.min(value, max));
+    }
+}
