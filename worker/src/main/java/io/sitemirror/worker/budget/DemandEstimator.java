@@ -18,7 +18,8 @@ final class DemandEstimator {
     private static final double SURGE_SECONDS = 0.09;
     private static final double PERSISTENT_SATURATION_SECONDS = 1.0;
     private static final double BACKLOG_END_SECONDS = 0.14;
-    private static final double BACKLOG_GROWTH_FACTOR = 4;
+    private static final double FAST_GROWTH_THRESHOLD = 2;
+    private static final double MAX_GROWTH_FACTOR = 4;
 
     private Pacer.Usage previousUsage;
     private long previousNanos;
@@ -50,9 +51,9 @@ final class DemandEstimator {
         } else {
             addUnsaturatedInterval(seconds, usedBytes);
         }
-        double demandRate = backlogged
-                ? BACKLOG_GROWTH_FACTOR * Math.max(rate, averageRate)
-                : averageRate * (STEADY_HEADROOM + GROWTH_PER_SECOND * saturatedSeconds);
+        double demandRate = backlogged && Math.max(rate, averageRate) >= FAST_GROWTH_THRESHOLD * rateBeforeSaturation
+                ? MAX_GROWTH_FACTOR * Math.max(rate, averageRate)
+                : averageRate * Math.min(MAX_GROWTH_FACTOR, STEADY_HEADROOM + GROWTH_PER_SECOND * saturatedSeconds);
         return new Demand((long) demandRate, backlogged);
     }
 
@@ -65,7 +66,6 @@ final class DemandEstimator {
     }
 
     private void addUnsaturatedInterval(double seconds, long usedBytes) {
-        saturatedSeconds = 0;
         surgeSeconds = 0;
         unsaturatedSeconds += seconds;
         unsaturatedBytes += usedBytes;
@@ -73,6 +73,9 @@ final class DemandEstimator {
             backlogged = false;
             averageRate = unsaturatedBytes / unsaturatedSeconds;
         }
-        rateBeforeSaturation = averageRate;
+        if (!backlogged) {
+            saturatedSeconds = 0;
+            rateBeforeSaturation = averageRate;
+        }
     }
 }

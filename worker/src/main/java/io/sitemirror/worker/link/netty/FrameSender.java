@@ -196,10 +196,11 @@ final class FrameSender implements PacedFlow {
             writeBuffer(Frames.writeHeader(header, complete ? Frames.MESSAGE : Frames.FRAGMENT, size));
             writeBuffer(payload);
         }
-        window.addSentBytes(writtenBytes);
         long queueLimit = MAX_QUEUE_LIMIT;
-        if (pacer != null) {
-            window.startTiming(System.nanoTime());
+        if (pacer == null) {
+            window.skipBytes(writtenBytes);
+        } else {
+            window.recordTransmission(writtenBytes, System.nanoTime());
             // 20 ms at the leased rate leave the application time to produce its next message.
             queueLimit = Math.max(MIN_QUEUE_LIMIT, Math.min(pacer.getRate() / 50, MAX_QUEUE_LIMIT));
         }

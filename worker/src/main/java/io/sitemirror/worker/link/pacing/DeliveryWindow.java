@@ -16,19 +16,19 @@ public final class DeliveryWindow {
     public static final int RECEIPT_BYTES = 32 << 10;
 
     /** The minimum time between two such receipts. */
-    public static final long RECEIPT_INTERVAL_NANOS = 25_000_000;
+    public static final long RECEIPT_INTERVAL_NANOS = 12_000_000;
 
     private static final long UNLIMITED = Long.MAX_VALUE;
     private static final long MIN_WINDOW = RECEIPT_BYTES * 3L / 2;
     private static final long DEFAULT_ROUND_TRIP_NANOS = 300_000_000;
     private static final long TARGET_DELAY_NANOS = 120_000_000;
     private static final long STALL_DELAY_NANOS = 200_000_000;
-    private static final long JITTER_NANOS = 5_000_000;
+    private static final long JITTER_NANOS = 8_000_000;
     private static final long CONGESTION_PERSISTENCE_NANOS = 100_000_000;
     private static final long RECOVERY_NANOS = 2_000_000_000;
     private static final long MAX_BASE_INCREASE_NANOS = 400_000_000;
 
-    private record Transmission(long endOffset, long timeNanos, long inFlightBytes) {}
+    private record Transmission(long endOffset, long timeNanos, long size, long inFlightBytes) {}
 
     private final Deque<Transmission> transmissions = new ArrayDeque<>();
     private final boolean yieldsToCongestion;
@@ -45,14 +45,14 @@ public final class DeliveryWindow {
         this.yieldsToCongestion = yieldsToCongestion;
     }
 
-    /** Advances the stream by {@code byteCount}, which is not timed unless {@link #startTiming} follows. */
-    public void addSentBytes(int byteCount) {
+    /** Advances the stream by bytes that are not paced, and so need no timing. */
+    public void skipBytes(int byteCount) {
         sentOffset += byteCount;
     }
 
-    /** Records that the stream up to its current end has left at {@code nowNanos}. */
-    public void startTiming(long nowNanos) {
-        transmissions.add(new Transmission(sentOffset, nowNanos, sentOffset - deliveredOffset));
+    public void recordTransmission(int byteCount, long nowNanos) {
+        sentOffset += byteCount;
+        transmissions.add(new Transmission(sentOffset, nowNanos, byteCount, sentOffset - deliveredOffset));
     }
 
     /** Handles a receipt that the peer sent {@code holdNanos} after it had received {@code offset} bytes. */
@@ -67,31 +67,37 @@ public final class DeliveryWindow {
             newest = transmissions.removeFirst();
         }
         if (newest != null) {
-            updateWindow(Math.max(0, nowNanos - newest.timeNanos - holdNanos), newest.inFlightBytes, nowNanos);
+            updateWindow(Math.max(0, nowNanos - newest.timeNanos - holdNanos), newest, nowNanos);
         }
     }
 
     public boolean isOpen(long nowNanos) {
-        return sentOffset - deliveredOffset < window && getOverdueBytes(STALL_DELAY_NANOS, nowNanos) == 0;
+        return sentOffset - deliveredOffset < window && !isReceiptOverdue(STALL_DELAY_NANOS, nowNanos);
     }
 
-    /** Returns the bytes that a path without queues would have confirmed by now. */
+    /** Returns the bytes that may be waiting in a queue of the path, or 0 if receipts arrive on time. */
     public long getDelayedBytes(long nowNanos) {
-        return getOverdueBytes(JITTER_NANOS, nowNanos);
+        return isReceiptOverdue(JITTER_NANOS, nowNanos) ? getUnconfirmedBytesBefore(nowNanos - baseRoundTripNanos) : 0;
     }
 
-    private long getOverdueBytes(long toleranceNanos, long nowNanos) {
-        long overdueBytes = 0;
+    private boolean isReceiptOverdue(long toleranceNanos, long nowNanos) {
+        long cutoffNanos = nowNanos - baseRoundTripNanos - toleranceNanos;
+        return getUnconfirmedBytesBefore(cutoffNanos - RECEIPT_INTERVAL_NANOS) > 0
+                && getUnconfirmedBytesBefore(cutoffNanos) >= RECEIPT_BYTES;
+    }
+
+    private long getUnconfirmedBytesBefore(long cutoffNanos) {
+        long endOffset = deliveredOffset;
         for (Transmission transmission : transmissions) {
-            if (nowNanos - transmission.timeNanos < baseRoundTripNanos + RECEIPT_INTERVAL_NANOS + toleranceNanos) {
+            if (transmission.timeNanos - cutoffNanos > 0) {
                 break;
             }
-            overdueBytes = transmission.endOffset - deliveredOffset;
+            endOffset = transmission.endOffset;
         }
-        return overdueBytes < RECEIPT_BYTES ? 0 : overdueBytes;
+        return endOffset - deliveredOffset;
     }
 
-    private void updateWindow(long roundTripNanos, long inFlightBytes, long nowNanos) {
+    private void updateWindow(long roundTripNanos, Transmission sample, long nowNanos) {
         if (roundTripNanos < Math.max(minRoundTripNanos, baseRoundTripNanos)) {
             minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
             baseRoundTripNanos = roundTripNanos;
@@ -102,15 +108,15 @@ public final class DeliveryWindow {
             targetCrossedNanos = nowNanos;
         }
         long elapsedNanos = nowNanos - targetCrossedNanos;
-        long scaledWindow = (long) (inFlightBytes * Math.min(1.5, (double) targetNanos / Math.max(1, roundTripNanos)));
+        double scale = Math.min(1.5, (double) targetNanos / Math.max(1, roundTripNanos));
         if (!aboveTarget) {
             boolean recovered = elapsedNanos > RECOVERY_NANOS && roundTripNanos < targetNanos - TARGET_DELAY_NANOS / 2;
-            window = recovered ? UNLIMITED : Math.max(window, scaledWindow);
+            window = recovered ? UNLIMITED : Math.max(window, (long) (sample.inFlightBytes * scale));
         } else if (elapsedNanos > RECOVERY_NANOS && (window == MIN_WINDOW || !yieldsToCongestion)) {
             // A delay that persists at the minimum window comes from a longer route or from other traffic.
             baseRoundTripNanos = Math.min(roundTripNanos, minRoundTripNanos + MAX_BASE_INCREASE_NANOS);
         } else if (elapsedNanos > CONGESTION_PERSISTENCE_NANOS && yieldsToCongestion) {
-            window = Math.max(MIN_WINDOW, Math.min(window, scaledWindow));
+            window = Math.max(MIN_WINDOW, Math.min(window, (long) ((sample.inFlightBytes - sample.size) * scale)));
         }
     }
 }
