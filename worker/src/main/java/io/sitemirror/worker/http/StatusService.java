@@ -29,11 +29,12 @@ import java.util.concurrent.Executor;
 /**
  * Collects the reports of a site's workers over {@link Service#STATUS}, without contacting brokers or other sites.
  *
- * <p>Wire format: a request is a version byte (1) and a scope byte (0 worker, 1 site); the response is JSON.
+ * <p>Wire format: a request is a version byte (1) and a scope byte (0 worker, 1 site, 2 nothing); the response is JSON.
  */
 public final class StatusService {
     private static final byte[] WORKER_REQUEST = {1, 0};
     private static final byte[] SITE_REQUEST = {1, 1};
+    private static final byte[] PING_REQUEST = {1, 2};
     private static final Duration WORKER_TIMEOUT = Duration.ofMillis(800);
 
     private final String site;
@@ -62,9 +63,18 @@ public final class StatusService {
                 .thenApply(json -> decode(json, SiteStatus.class));
     }
 
+    /** Tests that a worker of any site answers at {@code address} and accepts the local certificate. */
+    public static CompletableFuture<byte[]> pingWorker(
+            Transport transport, String site, HostPort address, Duration timeout) {
+        return Requests.send(transport, site, address, Service.STATUS, PING_REQUEST, timeout);
+    }
+
     /** Answers workers and commands of the local site. */
     public void serve(Executor executor) {
         Requests.serve(transport, Service.STATUS, executor, (peerSite, request) -> {
+            if (Arrays.equals(request, PING_REQUEST)) {
+                return CompletableFuture.completedFuture(Json.encode(Map.of()));
+            }
             if (!peerSite.equals(site)) {
                 throw new IOException("Site " + peerSite + " may not read the status of site " + site);
             }

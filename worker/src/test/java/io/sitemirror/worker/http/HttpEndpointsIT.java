@@ -53,10 +53,8 @@ class HttpEndpointsIT {
                 null,
                 membership,
                 new WorkerReporter(() -> SAMPLE, problems));
-        endpoints = HttpEndpoints.start(
-                new HostPort("127.0.0.1", 0),
-                status,
-                groupId -> new Table(List.of("Group"), List.of(List.of(groupId))));
+        endpoints = HttpEndpoints.bind(new HostPort("127.0.0.1", 0));
+        endpoints.serve(status, groupId -> new Table(List.of("Group"), List.of(List.of(groupId))));
         problems.report("partition_blocked", "<img src=x>-0", "Too large.", "Raise the limit.");
     }
 

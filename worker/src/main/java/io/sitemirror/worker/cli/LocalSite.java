@@ -1,0 +1,38 @@
+package io.sitemirror.worker.cli;
+
+import io.sitemirror.worker.config.ConfigReader;
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.config.InvalidConfigException;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.kafka.KafkaClients;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The site at which a command runs, with the configuration as that site reads it. */
+record LocalSite(String name, Path configFile, MirrorConfig config) {
+    static LocalSite load(Path configFile, String site) {
+        MirrorConfig config = ConfigReader.read(configFile, site);
+        return new LocalSite(MirrorConfig.findSite(site, config.sites().keySet()), configFile, config);
+    }
+
+    KafkaClients createKafkaClients() {
+        return new KafkaClients(config.getSite(name).kafkaProperties());
+    }
+
+    List<HostPort> getSeeds() {
+        return config.getSite(name).workers();
+    }
+
+    /** Returns the configured spelling of {@code site}. */
+    String findOtherSite(String site) {
+        try {
+            return MirrorConfig.findSite(site, getOtherSites());
+        } catch (IllegalArgumentException e) {
+            throw new InvalidConfigException("Expected a site other than " + name + ": " + e.getMessage());
+        }
+    }
+
+    List<String> getOtherSites() {
+        return config.getOtherSites(name);
+    }
+}

@@ -1,0 +1,96 @@
+package io.sitemirror.worker.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sitemirror.worker.status.Json;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.status.Table;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Ansi;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Prints a command's report as text or JSON. Control characters in names never reach the terminal. */
+final class Output {
+    @Option(names = "--json", description = "Print one JSON object.")
+    private boolean json;
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    static String formatState(Enum<?> state) {
+        return state.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+
+    static String formatDuration(@Nullable Long milliseconds) {
+        if (milliseconds == null) {
+            return "unknown";
+        }
+        if (milliseconds < 1_000) {
+            return milliseconds + " ms";
+        }
+        return milliseconds < 120_000
+                ? String.format(Locale.ROOT, "%.1f s", milliseconds / 1e3)
+                : milliseconds / 60_000 + " min";
+    }
+
+    static String formatCount(long count) {
+        return String.format(Locale.ROOT, "%,d", count);
+    }
+
+    /** Prints {@code report} if JSON was requested, and runs {@code printText} otherwise. */
+    void printReport(Object report, Runnable printText) {
+        showProgress("");
+        if (json) {
+            command.commandLine().getOut().println(new String(Json.encode(report), UTF_8));
+        } else {
+            printText.run();
+        }
+    }
+
+    void printLine(String line) {
+        command.commandLine().getOut().println(ProblemRegistry.escapeControlCharacters(line));
+    }
+
+    /** Prints {@code table} after an empty line, unless it has no rows. */
+    void printTable(Table table) {
+        if (table.rows().isEmpty()) {
+            return;
+        }
+        List<List<String>> lines = Stream.concat(
+                        Stream.of(table.headings().stream()
+                                .map(heading -> heading.toUpperCase(Locale.ROOT))
+                                .toList()),
+                        table.rows().stream())
+                .toList();
+        int[] widths = IntStream.range(0, table.headings().size())
+                .map(column -> lines.stream()
+                        .mapToInt(cells -> cells.get(column).length())
+                        .max()
+                        .orElse(0))
+                .toArray();
+        printLine("");
+        lines.forEach(cells -> printLine(IntStream.range(0, widths.length)
+                .mapToObj(column -> StringUtils.rightPad(cells.get(column), widths[column]))
+                .collect(Collectors.joining("  "))
+                .stripTrailing()));
+    }
+
+    /** Replaces the progress line, on a terminal only. */
+    void showProgress(String text) {
+        if (Ansi.AUTO.enabled()) {
+            command.commandLine()
+                    .getErr()
+                    .append("\r\033[K")
+                    .append(ProblemRegistry.escapeControlCharacters(text))
+                    .flush();
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.sitemirror.worker.cli;
+
+import io.sitemirror.worker.checkpoint.PositionReport;
+import io.sitemirror.worker.status.Table;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "positions", description = "Show a group's checkpoint, translation, age and clamping per partition.")
+final class PositionsCommand implements Callable<Integer> {
+    record Report(String site, String group, List<PositionReport> positions) {}
+
+    @Mixin
+    private SiteOptions options;
+
+    @Option(names = "--group", required = true, paramLabel = "GROUP", description = "The group ID.")
+    private String group;
+
+    @Mixin
+    private Output output;
+
+    static Table createTable(List<PositionReport> positions) {
+        return Table.of(
+                List.of(
+                        "Topic",
+                        "Partition",
+                        "Checkpoint from",
+                        "Origin offset",
+                        "Offset here",
+                        "State",
+                        "Missing records",
+                        "Age",
+                        "Conflict"),
+                positions,
+                position -> new Object[] {
+                    position.topic(),
+                    position.partition(),
+                    position.source(),
+                    formatOffset(position.originOffset()),
+                    formatOffset(position.committedOffset()),
+                    Output.formatState(position.state()),
+                    position.missingRecordCount(),
+                    Output.formatDuration(position.ageMs()),
+                    String.join(",", position.conflictSites())
+                });
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        LocalSite site = options.loadSite();
+        try (WorkerClient workers = new WorkerClient(site)) {
+            List<PositionReport> positions = workers.createPositionsClient().getPositions(group);
+            output.printReport(new Report(site.name(), group, positions), () -> {
+                output.printLine("Group " + group + " has " + positions.size() + " mirrored position(s) at "
+                        + site.name()
+                        + (site.config().groups().isIncluded(group) ? "." : ": the configuration excludes it."));
+                output.printTable(createTable(positions));
+            });
+            return ExitCode.fromResult(!positions.isEmpty());
+        }
+    }
+
+    private static String formatOffset(long offset) {
+        return offset < 0 ? "-" : Long.toString(offset);
+    }
+}

@@ -1,0 +1,100 @@
+package io.sitemirror.worker.cli;
+
+import static io.sitemirror.worker.cli.Output.formatCount;
+import static io.sitemirror.worker.cli.Output.formatDuration;
+
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.status.SiteStatus;
+import io.sitemirror.worker.status.Table;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "status", description = "Show a site's flows, checkpoints, links and problems.")
+final class StatusCommand implements Callable<Integer> {
+    @Mixin
+    private SiteOptions options;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        try (WorkerClient workers = new WorkerClient(options.loadSite())) {
+            SiteStatus status = workers.fetchStatus();
+            output.printReport(status, () -> printStatus(status));
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private void printStatus(SiteStatus status) {
+        output.printLine("Site " + status.site() + ", workers: "
+                + status.workers().stream()
+                        .map(worker -> worker.address()
+                                + (worker.leader() ? " (leader)" : "")
+                                + (worker.reachable() ? "" : " (NO ANSWER; its figures are missing)"))
+                        .collect(Collectors.joining(", ")));
+        output.printTable(Table.of(
+                List.of("Records from", "Active partitions", "Blocked", "Records/s", "Backlog", "Lag", "Recovery"),
+                status.flows(),
+                flow -> new Object[] {
+                    flow.origin(),
+                    flow.activePartitionCount() + "/" + flow.partitionCount(),
+                    flow.blockedPartitionCount(),
+                    formatCount(Math.round(flow.recordsPerS())),
+                    formatCount(flow.backlogRecords()),
+                    formatDuration(flow.lagMs()),
+                    formatRecovery(flow)
+                }));
+        output.printTable(Table.of(
+                List.of("Positions from", "Groups", "Checkpoint age", "Clamped", "Conflicts"),
+                status.checkpoints(),
+                checkpoint -> new Object[] {
+                    checkpoint.source(),
+                    formatCount(checkpoint.groupCount()),
+                    formatDuration(checkpoint.ageMs())
+                            + (checkpoint.initialImportComplete() ? "" : " (not imported yet)"),
+                    formatCount(checkpoint.clampedPositionCount()),
+                    checkpoint.conflictCount()
+                }));
+        output.printTable(Table.of(
+                List.of("Peer", "Connections", "In Mbit/s", "Out Mbit/s"), status.peers(), peer -> new Object[] {
+                    peer.site(),
+                    peer.connectionCount() == 0 ? "UNREACHABLE" : peer.connectionCount(),
+                    formatMegabits(peer.receivedBitsPerS()),
+                    formatMegabits(peer.sentBitsPerS())
+                }));
+        output.printTable(Table.of(List.of("Link", "Budget Mbit/s", "In", "Out"), status.links(), link -> new Object[] {
+            link.name(),
+            formatMegabits((double) link.budgetBitsPerS()),
+            Math.round(100 * link.receivedBitsPerS() / link.budgetBitsPerS()) + "%",
+            Math.round(100 * link.sentBitsPerS() / link.budgetBitsPerS()) + "%"
+        }));
+        int problemCount = status.problemCounts().values().stream()
+                .mapToInt(Integer::intValue)
+                .sum();
+        output.printLine("");
+        output.printLine(
+                problemCount == 0 ? "No problems." : "Problems, counted per worker: " + status.problemCounts());
+        for (Problem problem : status.problems()) {
+            output.printLine("  " + problem.kind() + " " + problem.subject() + ": " + problem.cause());
+            output.printLine("    Fix: " + problem.fix());
+        }
+    }
+
+    private static String formatRecovery(SiteStatus.Flow flow) {
+        Double seconds = flow.estimatedRecoveryS();
+        if (seconds == null) {
+            return "not catching up";
+        }
+        return seconds == 0 ? "current" : formatDuration(Math.round(seconds * 1000));
+    }
+
+    private static String formatMegabits(double bitsPerSecond) {
+        return String.format(Locale.ROOT, "%.1f", bitsPerSecond / 1e6);
+    }
+}

@@ -1,0 +1,138 @@
+package io.sitemirror.worker.cli;
+
+import io.sitemirror.worker.budget.LinkBudgets;
+import io.sitemirror.worker.checkpoint.CheckpointService;
+import io.sitemirror.worker.checkpoint.PositionsClient;
+import io.sitemirror.worker.config.ConfigReloader;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.coordination.GroupMembership;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.http.HttpEndpoints;
+import io.sitemirror.worker.http.StatusService;
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.link.netty.NettyTransport;
+import io.sitemirror.worker.offsetsync.OffsetSyncs;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.sink.Sink;
+import io.sitemirror.worker.source.SourceService;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.status.WorkerReporter;
+import io.sitemirror.worker.status.WorkerSample;
+import io.sitemirror.worker.topic.CatalogStore;
+import io.sitemirror.worker.topic.InternalTopics;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.TopicManager;
+import io.sitemirror.worker.verify.DigestService;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts a worker's components in dependency order, and stops them in reverse. */
+final class Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+    /** After leaving its group, a worker keeps serving for this long while other sites move to its successors. */
+    private static final Duration HANDOVER_INTERVAL = Duration.ofSeconds(1);
+
+    private final Deque<AutoCloseable> components = new ConcurrentLinkedDeque<>();
+    private final long startNanos = System.nanoTime();
+
+    /**
+     * Starts all components without waiting for brokers or other sites.
+     *
+     * @return a future that completes with a message if the worker must exit
+     * @throws IOException if the TLS files are unusable or an address cannot be bound
+     */
+    CompletableFuture<String> start(LocalSite localSite, WorkerAddresses addresses) throws IOException {
+        String site = localSite.name();
+        ObservableValue<MirrorConfig> config = new ObservableValue<>(localSite.config());
+        ProblemRegistry problems = new ProblemRegistry();
+        KafkaClients clients = localSite.createKafkaClients();
+        WorkerInfo self = new WorkerInfo(addresses.advertised(), new SecureRandom().nextLong());
+
+        // Both addresses are bound first, so that a worker that cannot start never takes shards from the others.
+        NettyTransport transport = register(NettyTransport.start(site, config, addresses.listen(), problems));
+        HttpEndpoints http = register(HttpEndpoints.bind(addresses.http()));
+        Admin admin = clients.createAdmin("admin");
+        components.push(() -> admin.close(Duration.ZERO));
+        InternalTopics internalTopics = register(new InternalTopics(admin, config, problems));
+        CatalogStore catalogStore =
+                register(CatalogStore.start(site, config, clients, admin, internalTopics, problems));
+        ObservableValue<TopicCatalog> catalog = catalogStore.getCatalog();
+        GroupMembership membership =
+                GroupMembership.start(site, self, config, clients, transport, catalogStore, problems);
+        register(LinkBudgets.start(site, config, transport, transport.getPacers(), membership, problems));
+        register(TopicManager.start(site, config, clients, admin, transport, membership, catalogStore, problems));
+        OffsetSyncs offsetSyncs = register(OffsetSyncs.start(clients, internalTopics, catalog, problems));
+        register(SourceService.start(site, config, clients, transport, catalog, problems));
+        Sink sink = register(Sink.start(
+                site, config, clients, transport, membership, catalog, offsetSyncs::createRecorder, problems));
+        CheckpointService checkpoints = register(CheckpointService.start(
+                site,
+                config,
+                clients,
+                admin,
+                transport,
+                membership,
+                catalog,
+                problems,
+                internalTopics,
+                offsetSyncs::createTranslator));
+
+        ScheduledExecutorService operations =
+                Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "operations"));
+        WorkerReporter reporter = new WorkerReporter(
+                () -> new WorkerSample(
+                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                        sink.getStatus(),
+                        checkpoints.getStatus(),
+                        transport.getTraffic()),
+                problems);
+        StatusService status = new StatusService(site, config, transport, membership, reporter);
+        PositionsClient positions = new PositionsClient(transport, site, List.of(addresses.advertised()));
+        operations.scheduleWithFixedDelay(reporter::recordSample, 0, 1, TimeUnit.SECONDS);
+        operations.scheduleWithFixedDelay(
+                new ConfigReloader(localSite.configFile(), site, config, problems)::pollFile,
+                0,
+                400,
+                TimeUnit.MILLISECONDS);
+        status.serve(operations);
+        register(new DigestService(site, clients, transport, membership, catalog))
+                .serve(operations);
+        http.serve(status, groupId -> PositionsCommand.createTable(positions.getPositions(groupId)));
+
+        components.push(() -> {
+            membership.close();
+            Thread.sleep(HANDOVER_INTERVAL.toMillis());
+        });
+        LOG.info("Worker of site {} started: {}", site, addresses);
+        return catalogStore.getFatalError();
+    }
+
+    /** Hands the shards over and stops all components. */
+    void stop() {
+        for (AutoCloseable component = components.poll(); component != null; component = components.poll()) {
+            try {
+                component.close();
+            } catch (Exception e) {
+                LOG.warn("Cannot stop {}", component.getClass().getSimpleName(), e);
+            }
+        }
+        LOG.info("Worker stopped");
+    }
+
+    private <T extends AutoCloseable> T register(T component) {
+        components.push(component);
+        return component;
+    }
+}

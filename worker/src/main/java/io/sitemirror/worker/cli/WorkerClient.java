@@ -1,0 +1,79 @@
+package io.sitemirror.worker.cli;
+
+import io.sitemirror.worker.checkpoint.PositionsClient;
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.config.InvalidConfigException;
+import io.sitemirror.worker.http.StatusService;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.link.netty.NettyTransport;
+import io.sitemirror.worker.status.SiteStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+
+/** A command's access to running workers, with the local site's certificate. */
+final class WorkerClient implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final LocalSite site;
+    private final NettyTransport transport;
+
+    WorkerClient(LocalSite site) {
+        this.site = site;
+        try {
+            transport = NettyTransport.startClient(site.name(), site.config());
+        } catch (IOException e) {
+            throw new InvalidConfigException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    Transport getTransport() {
+        return transport;
+    }
+
+    /** Tries all seeds of {@code siteName} at once, so that a dead one costs no time, and returns the first to answer. */
+    HostPort findWorker(String siteName) throws IOException {
+        CompletableFuture<HostPort> firstWorker = new CompletableFuture<>();
+        Queue<String> failures = new ConcurrentLinkedQueue<>();
+        CompletableFuture<?>[] attempts = site.config().getSite(siteName).workers().stream()
+                .map(seed -> StatusService.pingWorker(transport, siteName, seed, TIMEOUT)
+                        .handle((response, failure) -> failure == null
+                                ? firstWorker.complete(seed)
+                                : failures.add(seed + ": " + ExceptionUtils.getRootCauseMessage(failure))))
+                .toArray(CompletableFuture[]::new);
+        CompletableFuture.anyOf(firstWorker, CompletableFuture.allOf(attempts)).join();
+        if (!firstWorker.isDone()) {
+            throw new IOException("No worker of site " + siteName + " answers (" + String.join("; ", failures) + ").");
+        }
+        return firstWorker.join();
+    }
+
+    SiteStatus fetchStatus() throws IOException {
+        HostPort worker = findWorker(site.name());
+        try {
+            return StatusService.requestSiteStatus(transport, site.name(), worker, TIMEOUT)
+                    .join();
+        } catch (CompletionException e) {
+            throw new IOException("Worker " + worker + " did not return the status: " + e.getCause(), e);
+        }
+    }
+
+    PositionsClient createPositionsClient() throws IOException {
+        return new PositionsClient(
+                transport,
+                site.name(),
+                Stream.concat(Stream.of(findWorker(site.name())), site.getSeeds().stream())
+                        .distinct()
+                        .toList());
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+}
