@@ -1,0 +1,111 @@
+package io.sitemirror.worker.coordination;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.TestConfigs;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.sitemirror.worker.coordination.SimulatedDeployment.Site;
+
+class DirectoryTest {
+    private final SimulatedDeployment deployment = new SimulatedDeployment(2);
+    private final Site north = deployment.addSite("north", 3);
+    private final Site harbor = deployment.addSite("harbor", 1);
+
+    @BeforeEach
+    void waitUntilConverged() {
+        deployment.waitUntilConverged();
+    }
+
+    @Test
+    void learnsTheAssignmentSoonAfterTheLinkReturnsAlthoughTheSeedIsDown() {
+        deployment.network.cut("north", "harbor");
+        north.getWorker(0).process().kill();
+        deployment.advanceMillis(60_000);
+        deployment.network.healAll();
+
+        assertThat(deployment.waitUntilConverged()).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void acceptsALowerGenerationAfterTheGroupWasDeleted() {
+        int generation = north.getAssignment().generation();
+        north.getRunningWorkers().forEach(worker -> worker.process().kill());
+        deployment.advanceMillis(20_000);
+        assertThat(findProblems("site_unreachable", harbor)).extracting(Problem::subject).contains("north");
+        north.coordinator.deleteGroup();
+        north.startWorker(0);
+
+        assertThat(deployment.waitUntilConverged()).isLessThan(Duration.ofSeconds(1));
+        assertThat(north.getAssignment().generation()).isLessThan(generation);
+    }
+
+    @Test
+    void refusesARebuiltClusterUntilTheConfigurationNamesItsId() {
+        harbor.registry = new InMemorySiteRegistry("rebuilt");
+        harbor.startWorker(0);
+        deployment.advanceMillis(5_000);
+        assertThat(north.getWorker(0).getAssignment("harbor")).isNull();
+        assertThat(findProblems("cluster_id_refused", north)).singleElement().matches(problem -> problem.fix().contains("sites.harbor.cluster-id to rebuilt"));
+
+        north.config.set(createTwoSites(", cluster-id: rebuilt"));
+        deployment.waitUntilConverged();
+        assertThat(findProblems("cluster_id_refused", north)).isEmpty();
+        assertThat(north.registry.getClusterIds()).containsEntry("harbor", "rebuilt");
+    }
+
+    @Test
+    void refusesASecondAliasOfOneCluster() {
+        Site east = deployment.addSite("east", 0);
+        east.registry = new InMemorySiteRegistry("north-cluster");
+        east.startWorker(0);
+        deployment.advanceMillis(5_000);
+
+        for (Site observer : List.of(north, harbor)) {
+            assertThat(observer.getWorker(0).getAssignment("east")).isNull();
+            assertThat(findProblems("cluster_id_refused", observer)).singleElement().matches(problem -> problem.cause().contains("east and north are the same"));
+        }
+    }
+
+    @Test
+    void namesTheSectionInWhichTheFilesDifferWithoutARebalance() {
+        SiteAssignment before = harbor.getAssignment();
+        harbor.config.set(TestConfigs.createThreeSites("topics: {exclude: [audit]}"));
+        deployment.advanceMillis(15_000);
+        assertThat(findProblems("config_mismatch", north)).singleElement().matches(problem -> problem.cause().endsWith("differ in: topics."));
+        assertThat(harbor.getAssignment()).isEqualTo(before);
+
+        north.config.set(TestConfigs.createThreeSites("topics: {exclude: [audit]}"));
+        deployment.advanceMillis(1_000);
+        assertThat(findProblems("config_mismatch", north)).isEmpty();
+    }
+
+    @Test
+    void reloadRemovesAndAddsASiteWithoutMovingOtherShards() {
+        SiteAssignment before = north.getAssignment();
+        north.config.set(createTwoSites(""));
+        deployment.advanceMillis(1_000);
+        assertThat(north.getAssignment().sinkOwners()).containsOnlyKeys("harbor");
+        assertThat(ShardAssignorTest.findPreviousOwnersOfMovedShards(before, north.getAssignment())).isEmpty();
+
+        north.config.set(TestConfigs.createThreeSites(""));
+        deployment.advanceMillis(1_000);
+        assertThat(north.getAssignment().sinkOwners()).containsOnlyKeys("east", "harbor");
+    }
+
+    private static List<Problem> findProblems(String kind, Site observer) {
+        return observer.getWorker(0).problems().getProblems().stream().filter(problem -> problem.kind().equals(kind)).toList();
+    }
+
+    private static MirrorConfig createTwoSites(String additionalHarborSettings) {
+        return TestConfigs.parse("""
+                sites:
+                  north: {bootstrap.servers: "127.0.0.1:1", workers: ["127.0.0.1:11"]}
+                  harbor: {bootstrap.servers: "127.0.0.1:3", workers: ["127.0.0.1:13"]%s}
+                tls: {enabled: false}
+                """.formatted(additionalHarborSettings));
+    }
+}
