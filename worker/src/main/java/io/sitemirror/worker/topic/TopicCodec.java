@@ -1,8 +1,8 @@
 package io.sitemirror.worker.topic;
 
+import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.AclRule;
 import io.sitemirror.worker.proto.CatalogRecord;
-import io.sitemirror.worker.proto.TopicId;
 import io.sitemirror.worker.proto.TopicState;
 import io.sitemirror.worker.topic.CatalogEntry.ClusterBinding;
 import io.sitemirror.worker.topic.CatalogEntry.Copy;
@@ -35,7 +35,7 @@ final class TopicCodec {
     private static TopicState encodeTopic(String name, Uuid topicId, int partitionCount) {
         return TopicState.newBuilder()
                 .setName(name)
-                .setTopicId(encodeTopicId(topicId))
+                .setTopicId(TopicIds.toProto(topicId))
                 .setPartitionCount(partitionCount)
                 .build();
     }
@@ -48,7 +48,7 @@ final class TopicCodec {
         return new OriginTopic(
                 site,
                 topic.getName(),
-                decodeTopicId(topic.getTopicId()),
+                TopicIds.fromProto(topic.getTopicId()),
                 requireCount("partition_count", topic.getPartitionCount(), MAX_PARTITION_COUNT),
                 configs);
     }
@@ -101,7 +101,7 @@ final class TopicCodec {
                     .setOriginSite(topic.origin().site())
                     .setOrigin(encodeTopic(topic.origin()))
                     .putAllOriginConfigs(topic.origin().configs())
-                    .setTopicId(encodeTopicId(topic.topicId()))
+                    .setTopicId(TopicIds.toProto(topic.topicId()))
                     .setPartitionCount(topic.partitionCount())
                     .setMaxMessageBytes(topic.maxMessageBytes())
                     .setExported(topic.exported());
@@ -140,7 +140,7 @@ final class TopicCodec {
                                 copy.getOriginSite(),
                                 copy.getOrigin(),
                                 CopyConfigs.selectExported(copy.getOriginConfigsMap())),
-                        decodeTopicId(copy.getTopicId()),
+                        TopicIds.fromProto(copy.getTopicId()),
                         copy.getPartitionCount(),
                         copy.getMaxMessageBytes(),
                         copy.getExported());
@@ -158,16 +158,5 @@ final class TopicCodec {
             throw new IOException(field + " is " + count + ", expected 1 to " + maxCount);
         }
         return count;
-    }
-
-    private static TopicId encodeTopicId(Uuid topicId) {
-        return TopicId.newBuilder()
-                .setMostSignificantBits(topicId.getMostSignificantBits())
-                .setLeastSignificantBits(topicId.getLeastSignificantBits())
-                .build();
-    }
-
-    private static Uuid decodeTopicId(TopicId topicId) {
-        return new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
     }
 }

@@ -1,14 +1,15 @@
 package io.sitemirror.worker.coordination;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.coordination.SimulatedDeployment.Site;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.sitemirror.worker.coordination.SimulatedDeployment.Site;
 
 class DirectoryTest {
     private final SimulatedDeployment deployment = new SimulatedDeployment(2);
@@ -35,7 +36,9 @@ class DirectoryTest {
         int generation = north.getAssignment().generation();
         north.getRunningWorkers().forEach(worker -> worker.process().kill());
         deployment.advanceMillis(20_000);
-        assertThat(findProblems("site_unreachable", harbor)).extracting(Problem::subject).contains("north");
+        assertThat(findProblems("site_unreachable", harbor))
+                .extracting(Problem::subject)
+                .contains("north");
         north.coordinator.deleteGroup();
         north.startWorker(0);
 
@@ -49,7 +52,9 @@ class DirectoryTest {
         harbor.startWorker(0);
         deployment.advanceMillis(5_000);
         assertThat(north.getWorker(0).getAssignment("harbor")).isNull();
-        assertThat(findProblems("cluster_id_refused", north)).singleElement().matches(problem -> problem.fix().contains("sites.harbor.cluster-id to rebuilt"));
+        assertThat(findProblems("cluster_id_refused", north))
+                .singleElement()
+                .matches(problem -> problem.fix().contains("sites.harbor.cluster-id to rebuilt"));
 
         north.config.set(createTwoSites(", cluster-id: rebuilt"));
         deployment.waitUntilConverged();
@@ -66,7 +71,9 @@ class DirectoryTest {
 
         for (Site observer : List.of(north, harbor)) {
             assertThat(observer.getWorker(0).getAssignment("east")).isNull();
-            assertThat(findProblems("cluster_id_refused", observer)).singleElement().matches(problem -> problem.cause().contains("east and north are the same"));
+            assertThat(findProblems("cluster_id_refused", observer))
+                    .singleElement()
+                    .matches(problem -> problem.cause().contains("east and north are the same"));
         }
     }
 
@@ -75,7 +82,9 @@ class DirectoryTest {
         SiteAssignment before = harbor.getAssignment();
         harbor.config.set(TestConfigs.createThreeSites("topics: {exclude: [audit]}"));
         deployment.advanceMillis(15_000);
-        assertThat(findProblems("config_mismatch", north)).singleElement().matches(problem -> problem.cause().endsWith("differ in: topics."));
+        assertThat(findProblems("config_mismatch", north))
+                .singleElement()
+                .matches(problem -> problem.cause().endsWith("differ in: topics."));
         assertThat(harbor.getAssignment()).isEqualTo(before);
 
         north.config.set(TestConfigs.createThreeSites("topics: {exclude: [audit]}"));
@@ -89,7 +98,8 @@ class DirectoryTest {
         north.config.set(createTwoSites(""));
         deployment.advanceMillis(1_000);
         assertThat(north.getAssignment().sinkOwners()).containsOnlyKeys("harbor");
-        assertThat(ShardAssignorTest.findPreviousOwnersOfMovedShards(before, north.getAssignment())).isEmpty();
+        assertThat(ShardAssignorTest.findPreviousOwnersOfMovedShards(before, north.getAssignment()))
+                .isEmpty();
 
         north.config.set(TestConfigs.createThreeSites(""));
         deployment.advanceMillis(1_000);
@@ -97,7 +107,9 @@ class DirectoryTest {
     }
 
     private static List<Problem> findProblems(String kind, Site observer) {
-        return observer.getWorker(0).problems().getProblems().stream().filter(problem -> problem.kind().equals(kind)).toList();
+        return observer.getWorker(0).problems().getProblems().stream()
+                .filter(problem -> problem.kind().equals(kind))
+                .toList();
     }
 
     private static MirrorConfig createTwoSites(String additionalHarborSettings) {

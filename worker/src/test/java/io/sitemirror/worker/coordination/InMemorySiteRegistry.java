@@ -3,6 +3,7 @@ package io.sitemirror.worker.coordination;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+
 /** A registry of a site with 32 shards and 50 position shards. */
 final class InMemorySiteRegistry implements SiteRegistry {
     private final Map<String, String> clusterIds = new ConcurrentHashMap<>();

@@ -1,5 +1,9 @@
 package io.sitemirror.worker.coordination;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.coordination.SimulatedDeployment.Site;
+import io.sitemirror.worker.coordination.SimulatedDeployment.Worker;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.Seeds;
 import java.time.Duration;
@@ -7,9 +11,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.sitemirror.worker.coordination.SimulatedDeployment.Site;
-import io.sitemirror.worker.coordination.SimulatedDeployment.Worker;
 
 /** Durations are in virtual time and include the announcement to a site with a round trip of 90 ms. */
 class MembershipSimulationTest {
@@ -37,7 +38,8 @@ class MembershipSimulationTest {
             Worker victim = north.getWorker(run.random.nextInt(WORKER_COUNT));
             long maxDelayMs = stopWorker(run, victim);
             assertThat(run.waitUntilConverged()).isLessThanOrEqualTo(Duration.ofMillis(maxDelayMs));
-            assertThat(ShardAssignorTest.findPreviousOwnersOfMovedShards(before, north.getAssignment())).containsOnly(victim.membership().getSelf());
+            assertThat(ShardAssignorTest.findPreviousOwnersOfMovedShards(before, north.getAssignment()))
+                    .containsOnly(victim.membership().getSelf());
         });
     }
 
@@ -45,7 +47,8 @@ class MembershipSimulationTest {
     void fiftyWorkersRecoverFromFiveSimultaneousCrashes() {
         Site north = startSite(50);
         north.getRunningWorkers().stream()
-                .sorted(Comparator.comparingLong(worker -> worker.membership().getSelf().incarnation()))
+                .sorted(Comparator.comparingLong(
+                        worker -> worker.membership().getSelf().incarnation()))
                 .limit(5)
                 .forEach(ringNeighbor -> ringNeighbor.process().kill());
         int generation = north.coordinator.getGeneration();
@@ -60,12 +63,16 @@ class MembershipSimulationTest {
         SiteAssignment before = north.getAssignment();
         north.coordinator.setAvailable(false);
         deployment.advanceMillis(20_000);
-        assertThat(north.getWorker(0).problems().getProblems()).extracting(Problem::kind).contains("worker_group_unavailable");
+        assertThat(north.getWorker(0).problems().getProblems())
+                .extracting(Problem::kind)
+                .contains("worker_group_unavailable");
         north.coordinator.setAvailable(true);
         deployment.advanceMillis(20_000);
 
         assertThat(north.getAssignment()).isEqualTo(before);
-        assertThat(north.getWorker(0).problems().getProblems()).extracting(Problem::kind).doesNotContain("worker_group_unavailable");
+        assertThat(north.getWorker(0).problems().getProblems())
+                .extracting(Problem::kind)
+                .doesNotContain("worker_group_unavailable");
     }
 
     @Test
@@ -88,12 +95,15 @@ class MembershipSimulationTest {
     void workersThatCannotReachEachOtherStopEvicting() {
         Site north = startSite(WORKER_COUNT);
         int generation = north.coordinator.getGeneration();
-        deployment.network.cut(north.getWorker(0).getAddress(), north.getWorker(1).getAddress());
+        deployment.network.cut(
+                north.getWorker(0).getAddress(), north.getWorker(1).getAddress());
         deployment.advanceMillis(120_000);
 
         assertThat(north.getAssignment().workers()).hasSize(WORKER_COUNT);
         assertThat(north.coordinator.getGeneration()).isBetween(generation + 1, generation + 4);
-        assertThat(north.getWorker(0).problems().getProblems()).extracting(Problem::kind).contains("worker_unreachable");
+        assertThat(north.getWorker(0).problems().getProblems())
+                .extracting(Problem::kind)
+                .contains("worker_unreachable");
     }
 
     @Test
@@ -103,7 +113,8 @@ class MembershipSimulationTest {
         north.coordinator.setIsolated(isolated.getAddress(), true);
         deployment.advanceMillis(3_500);
 
-        assertThat(north.getAssignment().workers()).doesNotContain(isolated.membership().getSelf());
+        assertThat(north.getAssignment().workers())
+                .doesNotContain(isolated.membership().getSelf());
         assertThat(isolated.getAssignment("north")).isEqualTo(north.getAssignment());
     }
 
@@ -145,7 +156,10 @@ class MembershipSimulationTest {
             case 3 -> north.coordinator.setIsolated(worker.getAddress(), true);
             case 4 -> north.coordinator.setAvailable(false);
             case 5 -> north.coordinator.deleteGroup();
-            case 6 -> run.network.cutOneWay(worker.getAddress(), north.getWorker((index + 1) % WORKER_COUNT).getAddress());
+            case 6 ->
+                run.network.cutOneWay(
+                        worker.getAddress(),
+                        north.getWorker((index + 1) % WORKER_COUNT).getAddress());
             case 7 -> run.network.cut("north", "harbor");
             default -> repairFaults(run, north);
         }

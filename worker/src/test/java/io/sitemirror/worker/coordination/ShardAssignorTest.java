@@ -1,6 +1,9 @@
 package io.sitemirror.worker.coordination;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.coordination.ShardAssignor.Member;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -15,24 +18,27 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.sitemirror.worker.coordination.ShardAssignor.Member;
 
 class ShardAssignorTest {
     private static final Set<String> ORIGINS = Set.of("east", "harbor");
     private static final SiteIdentity IDENTITY = new SiteIdentity("cluster", 32, 50);
 
     @Property(tries = 200)
-    void balancesEachPoolAndTheTotal(@ForAll @IntRange(min = 1, max = 64) int workerCount, @ForAll @IntRange(min = 1, max = 256) int shardCount) {
+    void balancesEachPoolAndTheTotal(
+            @ForAll @IntRange(min = 1, max = 64) int workerCount,
+            @ForAll @IntRange(min = 1, max = 256) int shardCount) {
         List<WorkerInfo> workers = createWorkers(workerCount);
-        Collection<List<WorkerInfo>> pools = ShardPools.getOwners(assignShards(new SiteIdentity("cluster", shardCount, 50), workers, null)).values();
+        Collection<List<WorkerInfo>> pools = ShardPools.getOwners(
+                        assignShards(new SiteIdentity("cluster", shardCount, 50), workers, null))
+                .values();
 
         pools.forEach(owners -> assertBalanced(workers, owners));
         assertBalanced(workers, pools.stream().flatMap(List::stream).toList());
     }
 
     @Property(tries = 200)
-    void movesOnlyTheShardsOfWorkersThatLeaveOrJoin(@ForAll @IntRange(min = 2, max = 64) int workerCount, @ForAll Random random) {
+    void movesOnlyTheShardsOfWorkersThatLeaveOrJoin(
+            @ForAll @IntRange(min = 2, max = 64) int workerCount, @ForAll Random random) {
         List<WorkerInfo> workers = new ArrayList<>(createWorkers(workerCount));
         Collections.shuffle(workers, random);
         List<WorkerInfo> remainingWorkers = workers.subList(0, random.nextInt(workerCount - 1) + 1);
@@ -51,25 +57,34 @@ class ShardAssignorTest {
         List<WorkerInfo> workers = createWorkers(2);
         SiteAssignment first = assignShards(IDENTITY, workers.subList(0, 1), null);
         SiteAssignment second = assignShards(IDENTITY, workers.subList(1, 2), first);
-        List<Member> members = List.of(Member.of(workers.get(0), ORIGINS, first), Member.of(workers.get(1), ORIGINS, second));
+        List<Member> members =
+                List.of(Member.of(workers.get(0), ORIGINS, first), Member.of(workers.get(1), ORIGINS, second));
 
-        assertThat(ShardAssignor.assignShards("north", 3, IDENTITY, members).leader()).isEqualTo(workers.get(1));
+        assertThat(ShardAssignor.assignShards("north", 3, IDENTITY, members).leader())
+                .isEqualTo(workers.get(1));
     }
 
     @Test
     void assignsSinkShardsOnlyToWorkersThatKnowTheOrigin() {
         List<WorkerInfo> workers = createWorkers(2);
-        List<Member> members = List.of(Member.of(workers.get(0), Set.of("east"), null), Member.of(workers.get(1), ORIGINS, null));
+        List<Member> members =
+                List.of(Member.of(workers.get(0), Set.of("east"), null), Member.of(workers.get(1), ORIGINS, null));
 
-        assertThat(ShardAssignor.assignShards("north", 1, IDENTITY, members).sinkOwners().get("harbor")).containsOnly(workers.get(1));
+        assertThat(ShardAssignor.assignShards("north", 1, IDENTITY, members)
+                        .sinkOwners()
+                        .get("harbor"))
+                .containsOnly(workers.get(1));
     }
 
     /** Compares the pools that {@code after} has. */
     static Set<WorkerInfo> findPreviousOwnersOfMovedShards(SiteAssignment before, SiteAssignment after) {
         Set<WorkerInfo> workers = new HashSet<>();
         ShardPools.getOwners(after).forEach((pool, owners) -> {
-            List<WorkerInfo> previousOwners = Objects.requireNonNull(ShardPools.getOwners(before).get(pool));
-            IntStream.range(0, owners.size()).filter(shard -> !owners.get(shard).equals(previousOwners.get(shard))).forEach(shard -> workers.add(previousOwners.get(shard)));
+            List<WorkerInfo> previousOwners =
+                    Objects.requireNonNull(ShardPools.getOwners(before).get(pool));
+            IntStream.range(0, owners.size())
+                    .filter(shard -> !owners.get(shard).equals(previousOwners.get(shard)))
+                    .forEach(shard -> workers.add(previousOwners.get(shard)));
         });
         return workers;
     }
@@ -78,17 +93,27 @@ class ShardAssignorTest {
         return assignShards(IDENTITY, createWorkers(workerCount), null);
     }
 
-    private static SiteAssignment assignShards(SiteIdentity identity, List<WorkerInfo> workers, @Nullable SiteAssignment previous) {
-        return ShardAssignor.assignShards("north", previous == null ? 1 : previous.generation() + 1, identity,
-                workers.stream().map(worker -> Member.of(worker, ORIGINS, previous)).toList());
+    private static SiteAssignment assignShards(
+            SiteIdentity identity, List<WorkerInfo> workers, @Nullable SiteAssignment previous) {
+        return ShardAssignor.assignShards(
+                "north",
+                previous == null ? 1 : previous.generation() + 1,
+                identity,
+                workers.stream()
+                        .map(worker -> Member.of(worker, ORIGINS, previous))
+                        .toList());
     }
 
     private static List<WorkerInfo> createWorkers(int workerCount) {
-        return IntStream.range(0, workerCount).mapToObj(index -> new WorkerInfo(new HostPort("127.0.0.1", 7400 + index), index)).toList();
+        return IntStream.range(0, workerCount)
+                .mapToObj(index -> new WorkerInfo(new HostPort("127.0.0.1", 7400 + index), index))
+                .toList();
     }
 
     private static void assertBalanced(List<WorkerInfo> workers, List<WorkerInfo> owners) {
-        List<Integer> shardCounts = workers.stream().map(worker -> Collections.frequency(owners, worker)).toList();
+        List<Integer> shardCounts = workers.stream()
+                .map(worker -> Collections.frequency(owners, worker))
+                .toList();
         assertThat(Collections.max(shardCounts) - Collections.min(shardCounts)).isLessThanOrEqualTo(1);
     }
 }

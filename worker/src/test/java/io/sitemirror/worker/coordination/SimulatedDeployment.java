@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /** Sites whose workers run the production {@link GroupMembership} in virtual time. */
 final class SimulatedDeployment {
     private static final Duration STEP = Duration.ofMillis(10);
@@ -29,7 +30,8 @@ final class SimulatedDeployment {
             return membership.getSelf().address();
         }
 
-        @Nullable SiteAssignment getAssignment(String site) {
+        @Nullable
+        SiteAssignment getAssignment(String site) {
             return membership.getAssignments().get().get(site);
         }
     }
@@ -73,8 +75,13 @@ final class SimulatedDeployment {
         SiteAssignment assignment = workers.isEmpty() ? null : workers.get(0).getAssignment(site.name);
         return assignment != null
                 && assignment.workers().size() == workers.size()
-                && workers.stream().allMatch(worker -> assignment.workers().contains(worker.membership().getSelf()))
-                && sites.stream().flatMap(observer -> observer.getRunningWorkers().stream()).allMatch(worker -> assignment.equals(worker.getAssignment(site.name)));
+                && workers.stream()
+                        .allMatch(worker -> assignment
+                                .workers()
+                                .contains(worker.membership().getSelf()))
+                && sites.stream()
+                        .flatMap(observer -> observer.getRunningWorkers().stream())
+                        .allMatch(worker -> assignment.equals(worker.getAssignment(site.name)));
     }
 
     final class Site {
@@ -91,12 +98,30 @@ final class SimulatedDeployment {
 
         /** Starts a worker in place of any with the same index. Worker 0 has the site's seed address. */
         void startWorker(int index) {
-            Optional.ofNullable(workers.get(index)).ifPresent(previous -> previous.process().kill());
-            HostPort seed = Objects.requireNonNull(THREE_SITES.sites().get(name)).workers().get(0);
+            Optional.ofNullable(workers.get(index))
+                    .ifPresent(previous -> previous.process().kill());
+            HostPort seed = Objects.requireNonNull(THREE_SITES.sites().get(name))
+                    .workers()
+                    .get(0);
             WorkerInfo self = new WorkerInfo(new HostPort(seed.host(), seed.port() + 100 * index), random.nextLong());
             SimulatedProcess process = new SimulatedProcess(simulation, Duration.ofMinutes(random.nextInt(-60, 60)));
-            WorkerContext context = new WorkerContext(name, self, config, process, network.addWorker(name, self.address(), process), new ProblemRegistry());
-            workers.put(index, new Worker(process, new GroupMembership(context, registry, coordinator.createClient(self.address(), process), process::kill), context.problems()));
+            WorkerContext context = new WorkerContext(
+                    name,
+                    self,
+                    config,
+                    process,
+                    network.addWorker(name, self.address(), process),
+                    new ProblemRegistry());
+            workers.put(
+                    index,
+                    new Worker(
+                            process,
+                            new GroupMembership(
+                                    context,
+                                    registry,
+                                    coordinator.createClient(self.address(), process),
+                                    process::kill),
+                            context.problems()));
             advanceMillis(random.nextInt(250));
         }
 
@@ -105,7 +130,10 @@ final class SimulatedDeployment {
         }
 
         List<Worker> getRunningWorkers() {
-            return workers.values().stream().filter(worker -> !worker.process().isKilled() && !worker.process().isPaused()).toList();
+            return workers.values().stream()
+                    .filter(worker ->
+                            !worker.process().isKilled() && !worker.process().isPaused())
+                    .toList();
         }
 
         SiteAssignment getAssignment() {

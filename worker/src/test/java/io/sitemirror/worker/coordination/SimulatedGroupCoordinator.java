@@ -2,6 +2,7 @@ package io.sitemirror.worker.coordination;
 
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.kafka.membership.GroupProtocol;
+import io.sitemirror.worker.kafka.membership.GroupProtocol.JoinResult;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.testing.ManualScheduler;
@@ -27,7 +28,6 @@ import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.jspecify.annotations.Nullable;
-import io.sitemirror.worker.kafka.membership.GroupProtocol.JoinResult;
 
 /** A model of Kafka's classic group protocol for static members. */
 final class SimulatedGroupCoordinator {
@@ -35,7 +35,11 @@ final class SimulatedGroupCoordinator {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration REBALANCE_REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
-    private enum State { PREPARING_REBALANCE, COMPLETING_REBALANCE, STABLE }
+    private enum State {
+        PREPARING_REBALANCE,
+        COMPLETING_REBALANCE,
+        STABLE
+    }
 
     private record Reply<T>(Consumer<T> onSuccess, Consumer<KafkaException> onFailure) {}
 
@@ -95,8 +99,12 @@ final class SimulatedGroupCoordinator {
 
     private void handleJoin(String instanceId, String memberId, byte[] metadata, Reply<JoinResult> reply) {
         boolean replacement = memberId.isEmpty() && members.containsKey(instanceId);
-        Member member = memberId.isEmpty() ? members.computeIfAbsent(instanceId, id -> new Member()) : validateMember(instanceId, memberId, generation);
-        boolean rebalance = replacement ? state != State.STABLE : state == State.PREPARING_REBALANCE || !Arrays.equals(metadata, member.metadata);
+        Member member = memberId.isEmpty()
+                ? members.computeIfAbsent(instanceId, id -> new Member())
+                : validateMember(instanceId, memberId, generation);
+        boolean rebalance = replacement
+                ? state != State.STABLE
+                : state == State.PREPARING_REBALANCE || !Arrays.equals(metadata, member.metadata);
         if (memberId.isEmpty()) {
             failPendingRequests(member, new FencedInstanceIdException("replaced"));
             member.memberId = "member-" + memberIdCount++;
@@ -114,7 +122,9 @@ final class SimulatedGroupCoordinator {
     private void handleSync(Member member, Map<String, byte[]> assignments, Reply<byte[]> reply) {
         member.pendingSync = reply;
         if (state == State.COMPLETING_REBALANCE && isLeader(member)) {
-            members.values().forEach(assignee -> assignee.assignment = assignments.getOrDefault(assignee.memberId, new byte[0]));
+            members.values()
+                    .forEach(
+                            assignee -> assignee.assignment = assignments.getOrDefault(assignee.memberId, new byte[0]));
             state = State.STABLE;
         }
         for (Member assignee : members.values()) {
@@ -145,9 +155,14 @@ final class SimulatedGroupCoordinator {
     }
 
     private JoinResult createJoinResult(Member member) {
-        return new JoinResult(member.memberId, generation, isLeader(member)
-                ? members.values().stream().collect(Collectors.toMap(other -> other.memberId, other -> ByteBuffer.wrap(other.metadata)))
-                : Map.of());
+        return new JoinResult(
+                member.memberId,
+                generation,
+                isLeader(member)
+                        ? members.values().stream()
+                                .collect(Collectors.toMap(
+                                        other -> other.memberId, other -> ByteBuffer.wrap(other.metadata)))
+                        : Map.of());
     }
 
     private boolean isLeader(Member member) {
@@ -187,7 +202,9 @@ final class SimulatedGroupCoordinator {
 
     private void expireSessions() {
         members.forEach((instanceId, member) -> {
-            if (available && member.pendingJoin == null && member.pendingSync == null
+            if (available
+                    && member.pendingJoin == null
+                    && member.pendingSync == null
                     && simulation.getNanoTime() - member.lastRequestNanos > SESSION_TIMEOUT_NANOS) {
                 simulation.execute(() -> removeInstance(instanceId));
             }
@@ -195,8 +212,10 @@ final class SimulatedGroupCoordinator {
     }
 
     private static void failPendingRequests(Member member, KafkaException failure) {
-        Optional.ofNullable(member.pendingJoin).ifPresent(reply -> reply.onFailure().accept(failure));
-        Optional.ofNullable(member.pendingSync).ifPresent(reply -> reply.onFailure().accept(failure));
+        Optional.ofNullable(member.pendingJoin)
+                .ifPresent(reply -> reply.onFailure().accept(failure));
+        Optional.ofNullable(member.pendingSync)
+                .ifPresent(reply -> reply.onFailure().accept(failure));
         member.pendingJoin = null;
         member.pendingSync = null;
     }
@@ -211,45 +230,71 @@ final class SimulatedGroupCoordinator {
         }
 
         @Override
-        public void joinGroup(String memberId, byte[] metadata, Consumer<JoinResult> onSuccess, Consumer<KafkaException> onFailure) {
-            sendRequest(REBALANCE_REQUEST_TIMEOUT, onSuccess, onFailure, reply -> handleJoin(ownInstanceId, memberId, metadata, reply));
+        public void joinGroup(
+                String memberId, byte[] metadata, Consumer<JoinResult> onSuccess, Consumer<KafkaException> onFailure) {
+            sendRequest(
+                    REBALANCE_REQUEST_TIMEOUT,
+                    onSuccess,
+                    onFailure,
+                    reply -> handleJoin(ownInstanceId, memberId, metadata, reply));
         }
 
         @Override
-        public void syncGroup(String memberId, int memberGeneration, Map<String, byte[]> assignments, Consumer<byte[]> onSuccess, Consumer<KafkaException> onFailure) {
-            sendRequest(REBALANCE_REQUEST_TIMEOUT, onSuccess, onFailure,
-                    reply -> handleSync(validateAssignedMember(ownInstanceId, memberId, memberGeneration), assignments, reply));
+        public void syncGroup(
+                String memberId,
+                int memberGeneration,
+                Map<String, byte[]> assignments,
+                Consumer<byte[]> onSuccess,
+                Consumer<KafkaException> onFailure) {
+            sendRequest(
+                    REBALANCE_REQUEST_TIMEOUT,
+                    onSuccess,
+                    onFailure,
+                    reply -> handleSync(
+                            validateAssignedMember(ownInstanceId, memberId, memberGeneration), assignments, reply));
         }
 
         @Override
-        public void sendHeartbeat(String memberId, int memberGeneration, Runnable onSuccess, Consumer<KafkaException> onFailure) {
-            sendRequest(REQUEST_TIMEOUT, unused -> onSuccess.run(), onFailure,
-                    reply -> reply.onSuccess().accept(validateAssignedMember(ownInstanceId, memberId, memberGeneration)));
+        public void sendHeartbeat(
+                String memberId, int memberGeneration, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+            sendRequest(
+                    REQUEST_TIMEOUT,
+                    unused -> onSuccess.run(),
+                    onFailure,
+                    reply -> reply.onSuccess()
+                            .accept(validateAssignedMember(ownInstanceId, memberId, memberGeneration)));
         }
 
         @Override
-        public void removeMember(String instanceId, String reason, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+        public void removeMember(
+                String instanceId, String reason, Runnable onSuccess, Consumer<KafkaException> onFailure) {
             sendRequest(REQUEST_TIMEOUT, unused -> onSuccess.run(), onFailure, reply -> {
                 removeInstance(instanceId);
                 reply.onSuccess().accept(instanceId);
             });
         }
 
-        private <T> void sendRequest(Duration timeout, Consumer<T> onSuccess, Consumer<KafkaException> onFailure, Consumer<Reply<T>> handler) {
+        private <T> void sendRequest(
+                Duration timeout,
+                Consumer<T> onSuccess,
+                Consumer<KafkaException> onFailure,
+                Consumer<Reply<T>> handler) {
             AtomicBoolean completed = new AtomicBoolean();
             Consumer<Runnable> completeOnce = callback -> {
                 if (!completed.getAndSet(true)) {
                     callback.run();
                 }
             };
-            Cancellable timer = process.schedule(timeout, () -> completeOnce.accept(() -> onFailure.accept(DisconnectException.INSTANCE)));
+            Cancellable timer = process.schedule(
+                    timeout, () -> completeOnce.accept(() -> onFailure.accept(DisconnectException.INSTANCE)));
             Consumer<Runnable> sendResponse = callback -> {
                 if (!isolatedInstances.contains(ownInstanceId)) {
                     timer.cancel();
                     process.schedule(drawLatency(), () -> completeOnce.accept(callback));
                 }
             };
-            Reply<T> reply = new Reply<>(value -> sendResponse.accept(() -> onSuccess.accept(value)),
+            Reply<T> reply = new Reply<>(
+                    value -> sendResponse.accept(() -> onSuccess.accept(value)),
                     failure -> sendResponse.accept(() -> onFailure.accept(failure)));
             simulation.schedule(drawLatency(), () -> {
                 try {

@@ -1,17 +1,18 @@
 package io.sitemirror.worker.topic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.CatalogEntry.Copy;
+import io.sitemirror.worker.topic.CatalogEntry.ListingComplete;
+import io.sitemirror.worker.topic.CatalogEntry.Local;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.sitemirror.worker.topic.CatalogEntry.Copy;
-import io.sitemirror.worker.topic.CatalogEntry.ListingComplete;
-import io.sitemirror.worker.topic.CatalogEntry.Local;
 
 class CatalogStateTest {
     private static final Uuid TOPIC_ID = new Uuid(1, 2);
@@ -20,7 +21,8 @@ class CatalogStateTest {
 
     @Test
     void treatsOnlyTheAliasesOfOtherSitesAsOriginTags() {
-        TopicCatalog catalog = createCatalog(List.of("orders.internal", "north.pole", "west.coast", "east", "east.orders"));
+        TopicCatalog catalog =
+                createCatalog(List.of("orders.internal", "north.pole", "west.coast", "east", "east.orders"));
 
         assertThat(catalog.exportedTopics()).containsOnlyKeys("orders.internal", "north.pole", "west.coast", "east");
         assertThat(catalog.excludedTopics().get("east.orders")).contains("reserved for a copy from site east");
@@ -29,7 +31,8 @@ class CatalogStateTest {
     @Test
     void givesAReasonForEachExcludedTopic() {
         String longestName = "n".repeat(249 - "north.".length());
-        TopicCatalog catalog = createCatalog(List.of("tmp-1", "__consumer_offsets", "__sitemirror.catalog", longestName, longestName + "n"));
+        TopicCatalog catalog = createCatalog(
+                List.of("tmp-1", "__consumer_offsets", "__sitemirror.catalog", longestName, longestName + "n"));
 
         assertThat(catalog.exportedTopics()).containsOnlyKeys(longestName);
         assertThat(catalog.excludedTopics().get("tmp-1")).contains("topics.exclude");
@@ -39,7 +42,8 @@ class CatalogStateTest {
 
     @Test
     void neverExportsTheCopiesOfARemovedSite() {
-        TopicCatalog catalog = createCatalog(List.of("west.orders", "west.scans"),
+        TopicCatalog catalog = createCatalog(
+                List.of("west.orders", "west.scans"),
                 Copy.create(new OriginTopic("west", "orders", TOPIC_ID, 1, CONFIGS), TOPIC_ID, 1, 1_000, false),
                 Copy.createReservation(new OriginTopic("west", "scans", TOPIC_ID, 1, CONFIGS), false));
 
@@ -57,6 +61,7 @@ class CatalogStateTest {
         List<CatalogEntry> entries = new ArrayList<>(List.of(copies));
         topicNames.forEach(name -> entries.add(new Local(name, TOPIC_ID, 1, CONFIGS)));
         entries.add(new ListingComplete());
-        return new CatalogState(entries.stream().collect(Collectors.toMap(CatalogEntry::getKey, entry -> entry))).toCatalog("north", CONFIG);
+        return new CatalogState(entries.stream().collect(Collectors.toMap(CatalogEntry::getKey, entry -> entry)))
+                .toCatalog("north", CONFIG);
     }
 }

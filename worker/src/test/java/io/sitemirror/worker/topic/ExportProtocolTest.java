@@ -1,5 +1,7 @@
 package io.sitemirror.worker.topic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.testing.ManualScheduler;
@@ -17,23 +19,26 @@ import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ExportProtocolTest {
     private static final Map<String, String> CONFIGS = Map.of("cleanup.policy", "delete", "retention.ms", "604800000");
     private static final WorkerInfo NORTH_LEADER = new WorkerInfo(new HostPort("127.0.0.1", 11), 1);
 
     private final ManualScheduler scheduler = new ManualScheduler();
     private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
-    private final ExportPublisher publisher = new ExportPublisher(network.addWorker("north", NORTH_LEADER.address()), scheduler);
+    private final ExportPublisher publisher =
+            new ExportPublisher(network.addWorker("north", NORTH_LEADER.address()), scheduler);
     private final AtomicInteger changeCount = new AtomicInteger();
-    private final ExportSubscriptions subscriptions =
-            new ExportSubscriptions(network.addWorker("harbor", new HostPort("127.0.0.1", 13)), scheduler, changeCount::incrementAndGet);
+    private final ExportSubscriptions subscriptions = new ExportSubscriptions(
+            network.addWorker("harbor", new HostPort("127.0.0.1", 13)), scheduler, changeCount::incrementAndGet);
 
     @BeforeEach
     void subscribeToNorth() {
         subscriptions.setLeaders(Map.of("north", NORTH_LEADER));
         scheduler.advanceTime(Duration.ofSeconds(1));
-        assertThat(subscriptions.getExports()).as("exports before the origin's catalog is loaded").isEmpty();
+        assertThat(subscriptions.getExports())
+                .as("exports before the origin's catalog is loaded")
+                .isEmpty();
     }
 
     @Test
@@ -69,7 +74,8 @@ class ExportProtocolTest {
         for (int index = startIndex; index < endIndex; index++) {
             String name = "topic-" + index;
             topics.put(name, new OriginTopic("north", name, new Uuid(1, index), 1 + index % 12, CONFIGS));
-            acls.add(ReconcilerFixture.createAcl(ResourceType.TOPIC, name, "app", AclPermissionType.ALLOW, AclOperation.READ));
+            acls.add(ReconcilerFixture.createAcl(
+                    ResourceType.TOPIC, name, "app", AclPermissionType.ALLOW, AclOperation.READ));
         }
         return new SiteExports(topics, acls, true);
     }

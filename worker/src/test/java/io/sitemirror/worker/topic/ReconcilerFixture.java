@@ -1,5 +1,8 @@
 package io.sitemirror.worker.topic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
@@ -28,8 +31,7 @@ import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringSerializer;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+
 /** One broker with an authorizer as the site {@code harbor}, whose reconciliation cycles the test runs itself. */
 final class ReconcilerFixture implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -37,17 +39,20 @@ final class ReconcilerFixture implements AutoCloseable {
     final ObservableValue<MirrorConfig> config = new ObservableValue<>(TestConfigs.createThreeSites(""));
     final ProblemRegistry problems = new ProblemRegistry();
     final Map<String, SiteExports> exports = new HashMap<>();
-    private final EmbeddedKafka kafka = new EmbeddedKafka(1, Map.of(
-            "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
-            "allow.everyone.if.no.acl.found", "true",
-            "log.message.timestamp.type", "LogAppendTime",
-            "log.message.timestamp.before.max.ms", "60000"));
+    private final EmbeddedKafka kafka = new EmbeddedKafka(
+            1,
+            Map.of(
+                    "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+                    "allow.everyone.if.no.acl.found", "true",
+                    "log.message.timestamp.type", "LogAppendTime",
+                    "log.message.timestamp.before.max.ms", "60000"));
     private final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
     final Admin admin = kafka.createAdmin();
     private final InternalTopics internalTopics = new InternalTopics(admin, config, problems);
     final CatalogStore store = startStore("harbor", config);
     private final KafkaEventLoop eventLoop = clients.startEventLoop("lister");
-    private final ReconcilerContext context = new ReconcilerContext("harbor", config, new TopicAdmin(admin, clients), store, new CycleProblems("harbor", problems));
+    private final ReconcilerContext context = new ReconcilerContext(
+            "harbor", config, new TopicAdmin(admin, clients), store, new CycleProblems("harbor", problems));
     private final TopicDiscovery discovery = new TopicDiscovery(context);
     private final CopyReconciler copyReconciler = new CopyReconciler(context);
     Set<AclBinding> exportedAcls = Set.of();
@@ -61,13 +66,19 @@ final class ReconcilerFixture implements AutoCloseable {
     }
 
     void runCyclesUntil(Runnable assertions) {
-        await().atMost(TIMEOUT).pollInSameThread().pollInterval(Duration.ofMillis(20)).untilAsserted(() -> {
-            discovery.applyListing(new TopicLister(eventLoop).listTopics().join());
-            copyReconciler.reconcileCopies(exports);
-            exportedAcls = new AclReconciler(context, admin).reconcileAcls(exports).orElseThrow();
-            context.problems().finishCycle();
-            assertions.run();
-        });
+        await().atMost(TIMEOUT)
+                .pollInSameThread()
+                .pollInterval(Duration.ofMillis(20))
+                .untilAsserted(() -> {
+                    discovery.applyListing(
+                            new TopicLister(eventLoop).listTopics().join());
+                    copyReconciler.reconcileCopies(exports);
+                    exportedAcls = new AclReconciler(context, admin)
+                            .reconcileAcls(exports)
+                            .orElseThrow();
+                    context.problems().finishCycle();
+                    assertions.run();
+                });
     }
 
     TopicCatalog getCatalog() {
@@ -75,11 +86,14 @@ final class ReconcilerFixture implements AutoCloseable {
     }
 
     List<Problem> findProblems(String subject) {
-        return problems.getProblems().stream().filter(problem -> problem.subject().equals(subject)).toList();
+        return problems.getProblems().stream()
+                .filter(problem -> problem.subject().equals(subject))
+                .toList();
     }
 
     Uuid createTopic(String name, int partitionCount) {
-        return TopicAdmin.getResult(admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1))).topicId(name));
+        return TopicAdmin.getResult(admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
+                .topicId(name));
     }
 
     void deleteTopic(String name) {
@@ -87,19 +101,25 @@ final class ReconcilerFixture implements AutoCloseable {
     }
 
     Map<String, String> describeConfigs(String name) {
-        return context.admin().describeConfigs(List.of(name), (topic, failure) -> {}).getOrDefault(name, Map.of());
+        return context.admin()
+                .describeConfigs(List.of(name), (topic, failure) -> {})
+                .getOrDefault(name, Map.of());
     }
 
     void produceRecord(String topic, String headerKey) {
-        try (KafkaProducer<String, String> producer = new KafkaProducer<>(kafka.getClientProperties(), new StringSerializer(), new StringSerializer())) {
+        try (KafkaProducer<String, String> producer =
+                new KafkaProducer<>(kafka.getClientProperties(), new StringSerializer(), new StringSerializer())) {
             ProducerRecord<String, String> record = new ProducerRecord<>(topic, "value");
             record.headers().add(headerKey, new OriginHeader(Uuid.randomUuid(), 0, 0).encode());
             TopicAdmin.getResult(producer.send(record));
         }
     }
 
-    static AclBinding createAcl(ResourceType type, String name, String user, AclPermissionType permission, AclOperation operation) {
-        return new AclBinding(new ResourcePattern(type, name, PatternType.LITERAL), new AccessControlEntry("User:" + user, "*", operation, permission));
+    static AclBinding createAcl(
+            ResourceType type, String name, String user, AclPermissionType permission, AclOperation operation) {
+        return new AclBinding(
+                new ResourcePattern(type, name, PatternType.LITERAL),
+                new AccessControlEntry("User:" + user, "*", operation, permission));
     }
 
     @Override

@@ -1,5 +1,15 @@
 package io.sitemirror.worker.topic;
 
+import static io.sitemirror.worker.topic.ReconcilerFixture.TIMEOUT;
+import static io.sitemirror.worker.topic.ReconcilerFixture.createAcl;
+import static io.sitemirror.worker.topic.TopicAdmin.getResult;
+import static org.apache.kafka.common.acl.AclPermissionType.ALLOW;
+import static org.apache.kafka.common.acl.AclPermissionType.DENY;
+import static org.apache.kafka.common.resource.ResourceType.GROUP;
+import static org.apache.kafka.common.resource.ResourceType.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Problem;
@@ -13,18 +23,9 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-import static io.sitemirror.worker.topic.ReconcilerFixture.TIMEOUT;
-import static io.sitemirror.worker.topic.ReconcilerFixture.createAcl;
-import static io.sitemirror.worker.topic.TopicAdmin.getResult;
-import static org.apache.kafka.common.acl.AclPermissionType.ALLOW;
-import static org.apache.kafka.common.acl.AclPermissionType.DENY;
-import static org.apache.kafka.common.resource.ResourceType.GROUP;
-import static org.apache.kafka.common.resource.ResourceType.TOPIC;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 
@@ -41,13 +42,20 @@ class TopicReconciliationIT {
     @Test
     void exportsALocalTopicWithBrokerDefaultsAndFollowsItsRecreation() {
         harbor.createTopic("scans", 2);
-        harbor.runCyclesUntil(() -> assertThat(harbor.getCatalog().exportedTopics()).hasEntrySatisfying("scans",
-                topic -> assertThat(topic.configs()).containsEntry("message.timestamp.type", "LogAppendTime").doesNotContainKey("min.insync.replicas")));
+        harbor.runCyclesUntil(() -> assertThat(harbor.getCatalog().exportedTopics())
+                .hasEntrySatisfying(
+                        "scans",
+                        topic -> assertThat(topic.configs())
+                                .containsEntry("message.timestamp.type", "LogAppendTime")
+                                .doesNotContainKey("min.insync.replicas")));
 
         harbor.deleteTopic("scans");
         Uuid topicId = harbor.createTopic("scans", 1);
-        harbor.runCyclesUntil(() -> assertThat(harbor.getCatalog().exportedTopics().get("scans")).isNotNull()
-                .returns(topicId, OriginTopic::topicId).returns(1, OriginTopic::partitionCount));
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics().get("scans"))
+                        .isNotNull()
+                        .returns(topicId, OriginTopic::topicId)
+                        .returns(1, OriginTopic::partitionCount));
     }
 
     @Test
@@ -57,9 +65,16 @@ class TopicReconciliationIT {
 
         exportTopic("orders", 5, Map.of("retention.ms", "1234", "max.message.bytes", "1000"));
         assertThat(waitForCopy("north.orders", 5).maxMessageBytes()).isEqualTo(9_001_024);
-        harbor.runCyclesUntil(() -> assertThat(harbor.describeConfigs("north.orders")).containsAllEntriesOf(Map.of(
-                "cleanup.policy", "compact", "retention.ms", "1234", "message.timestamp.type", "CreateTime",
-                "message.timestamp.before.max.ms", Long.toString(Long.MAX_VALUE))));
+        harbor.runCyclesUntil(() -> assertThat(harbor.describeConfigs("north.orders"))
+                .containsAllEntriesOf(Map.of(
+                        "cleanup.policy",
+                        "compact",
+                        "retention.ms",
+                        "1234",
+                        "message.timestamp.type",
+                        "CreateTime",
+                        "message.timestamp.before.max.ms",
+                        Long.toString(Long.MAX_VALUE))));
     }
 
     @Test
@@ -69,20 +84,24 @@ class TopicReconciliationIT {
         exportTopic("adopted", 4, Map.of());
 
         assertThat(waitForCopy("north.adopted", 4).topicId()).isEqualTo(topicId);
-        harbor.runCyclesUntil(() -> assertThat(harbor.describeConfigs("north.adopted")).containsEntry("message.timestamp.type", "CreateTime"));
+        harbor.runCyclesUntil(() -> assertThat(harbor.describeConfigs("north.adopted"))
+                .containsEntry("message.timestamp.type", "CreateTime"));
     }
 
     @Test
     void refusesATopicWithForeignRecordsUntilItIsDeleted() {
         harbor.produceRecord("north.taken", "application");
         exportTopic("taken", 2, Map.of("retention.ms", "1"));
-        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.taken")).extracting(Problem::kind).contains("topic_name_collision"));
+        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.taken"))
+                .extracting(Problem::kind)
+                .contains("topic_name_collision"));
         assertThat(harbor.getCatalog().excludedTopics()).containsKey("north.taken");
         assertThat(harbor.describeConfigs("north.taken")).containsEntry("retention.ms", "604800000");
 
         harbor.deleteTopic("north.taken");
         waitForCopy("north.taken", 2);
-        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.taken")).isEmpty());
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.findProblems("north.taken")).isEmpty());
     }
 
     @Test
@@ -91,7 +110,8 @@ class TopicReconciliationIT {
         Uuid firstTopicId = waitForCopy("north.billing", 1).topicId();
         harbor.exports.clear();
         harbor.deleteTopic("north.billing");
-        harbor.runCyclesUntil(() -> assertThat(getCopy("north.billing").topicId()).isNotEqualTo(firstTopicId));
+        harbor.runCyclesUntil(
+                () -> assertThat(getCopy("north.billing").topicId()).isNotEqualTo(firstTopicId));
 
         harbor.exports.put("north", SiteExports.EMPTY);
         harbor.runCyclesUntil(() -> {
@@ -105,7 +125,8 @@ class TopicReconciliationIT {
         AclBinding denial = createAcl(TOPIC, "north.denied", "ANONYMOUS", DENY, AclOperation.ALL);
         storeAcl(denial);
         exportTopic("denied", 1, Map.of());
-        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.denied")).anyMatch(problem -> problem.fix().contains("Grant the workers Create")));
+        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.denied"))
+                .anyMatch(problem -> problem.fix().contains("Grant the workers Create")));
         assertThat(harbor.store.getState().getCopy("north.denied")).isNotNull();
         assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.denied");
 
@@ -116,10 +137,12 @@ class TopicReconciliationIT {
     @Test
     void reportsARevokedPermissionInsteadOfADeletion() {
         harbor.createTopic("secret", 1);
-        harbor.runCyclesUntil(() -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("secret"));
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("secret"));
         storeAcl(createAcl(TOPIC, "secret", "ANONYMOUS", DENY, AclOperation.ALL));
 
-        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("secret")).anyMatch(problem -> problem.fix().contains("Grant the workers")));
+        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("secret"))
+                .anyMatch(problem -> problem.fix().contains("Grant the workers")));
         assertThat(harbor.getCatalog().exportedTopics()).containsKey("secret");
     }
 
@@ -129,30 +152,47 @@ class TopicReconciliationIT {
         storeAcl(localAcl);
         Map<String, OriginTopic> topics = exportTopic("invoices", 1, Map.of());
         waitForCopy("north.invoices", 1);
-        harbor.exports.put("north", new SiteExports(topics, Set.of(
-                createAcl(TOPIC, "invoices", "app", ALLOW, AclOperation.READ),
-                createAcl(TOPIC, "invoices", "app", ALLOW, AclOperation.WRITE),
-                createAcl(TOPIC, "unexported", "app", ALLOW, AclOperation.READ),
-                createAcl(GROUP, "invoicing", "app", ALLOW, AclOperation.ALL)), true));
-        Runnable assertImported = () -> assertThat(describeAcls("User:app")).containsExactlyInAnyOrder(localAcl,
-                createAcl(GROUP, "invoicing", "app", ALLOW, AclOperation.READ), createAcl(TOPIC, "north.invoices", "app", ALLOW, AclOperation.READ));
+        harbor.exports.put(
+                "north",
+                new SiteExports(
+                        topics,
+                        Set.of(
+                                createAcl(TOPIC, "invoices", "app", ALLOW, AclOperation.READ),
+                                createAcl(TOPIC, "invoices", "app", ALLOW, AclOperation.WRITE),
+                                createAcl(TOPIC, "unexported", "app", ALLOW, AclOperation.READ),
+                                createAcl(GROUP, "invoicing", "app", ALLOW, AclOperation.ALL)),
+                        true));
+        Runnable assertImported = () -> assertThat(describeAcls("User:app"))
+                .containsExactlyInAnyOrder(
+                        localAcl,
+                        createAcl(GROUP, "invoicing", "app", ALLOW, AclOperation.READ),
+                        createAcl(TOPIC, "north.invoices", "app", ALLOW, AclOperation.READ));
         harbor.runCyclesUntil(assertImported);
 
         harbor.exports.clear();
         harbor.runCyclesUntil(assertImported);
-        assertThat(harbor.exportedAcls).filteredOn(acl -> acl.entry().principal().equals("User:app")).containsExactly(localAcl);
+        assertThat(harbor.exportedAcls)
+                .filteredOn(acl -> acl.entry().principal().equals("User:app"))
+                .containsExactly(localAcl);
 
         harbor.exports.put("north", new SiteExports(topics, Set.of(), true));
-        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class)).isEmpty());
+        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
+                .isEmpty());
         assertThat(describeAcls("User:app")).containsExactly(localAcl);
     }
 
     @Test
     void keepsTheAliasAndShardCountOfTheFirstStart() {
-        try (CatalogStore restarted = harbor.startStore("harbor", new ObservableValue<>(TestConfigs.createThreeSites("replication: {shards: 7}")));
+        try (CatalogStore restarted = harbor.startStore(
+                        "harbor", new ObservableValue<>(TestConfigs.createThreeSites("replication: {shards: 7}")));
                 CatalogStore misnamed = harbor.startStore("east", harbor.config)) {
-            assertThat(restarted.getIdentity()).succeedsWithin(TIMEOUT).isEqualTo(harbor.store.getIdentity().join());
-            assertThat(misnamed.getFatalError()).succeedsWithin(TIMEOUT).asString().contains("is site harbor, not east");
+            assertThat(restarted.getIdentity())
+                    .succeedsWithin(TIMEOUT)
+                    .isEqualTo(harbor.store.getIdentity().join());
+            assertThat(misnamed.getFatalError())
+                    .succeedsWithin(TIMEOUT)
+                    .asString()
+                    .contains("is site harbor, not east");
             assertThat(misnamed.getIdentity()).isNotDone();
         }
     }
@@ -162,11 +202,15 @@ class TopicReconciliationIT {
     void stopsWhenTheCatalogIsLost() {
         harbor.deleteTopic(CatalogLog.TOPIC);
 
-        assertThat(harbor.store.getFatalError()).succeedsWithin(TIMEOUT).asString().contains("was rebuilt");
+        assertThat(harbor.store.getFatalError())
+                .succeedsWithin(TIMEOUT)
+                .asString()
+                .contains("was rebuilt");
     }
 
     private Map<String, OriginTopic> exportTopic(String name, int partitionCount, Map<String, String> configs) {
-        Map<String, OriginTopic> topics = Map.of(name, new OriginTopic("north", name, new Uuid(1, name.hashCode()), partitionCount, configs));
+        Map<String, OriginTopic> topics =
+                Map.of(name, new OriginTopic("north", name, new Uuid(1, name.hashCode()), partitionCount, configs));
         harbor.exports.put("north", new SiteExports(topics, Set.of(), false));
         return topics;
     }
@@ -183,10 +227,13 @@ class TopicReconciliationIT {
 
     private void storeAcl(AclBinding acl) {
         getResult(harbor.admin.createAcls(List.of(acl)).all());
-        await().atMost(TIMEOUT).until(() -> describeAcls(acl.entry().principal()).contains(acl));
+        await().atMost(TIMEOUT)
+                .until(() -> describeAcls(acl.entry().principal()).contains(acl));
     }
 
     private List<AclBinding> describeAcls(String principal) {
-        return getResult(harbor.admin.describeAcls(AclBindingFilter.ANY).values()).stream().filter(acl -> acl.entry().principal().equals(principal)).toList();
+        return getResult(harbor.admin.describeAcls(AclBindingFilter.ANY).values()).stream()
+                .filter(acl -> acl.entry().principal().equals(principal))
+                .toList();
     }
 }
