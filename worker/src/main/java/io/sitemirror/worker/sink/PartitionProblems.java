@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -29,7 +31,7 @@ final class PartitionProblems {
     private static final Duration INCIDENT_RETENTION = Duration.ofHours(1);
 
     private final Map<String, Cancellable> incidentTimers = new HashMap<>();
-    private final SinkContext context;
+    private final Scheduler scheduler; private final ProblemRegistry registry;
     private final String subject;
     private @Nullable KafkaException error;
     private long firstErrorNanos;
@@ -37,14 +39,14 @@ final class PartitionProblems {
     private long acceptedEndOffset;
     private boolean blocked;
 
-    PartitionProblems(SinkContext context, TopicPartition partition) {
-        this.context = context;
+    PartitionProblems(Scheduler scheduler, ProblemRegistry registry, TopicPartition partition) {
+        this.scheduler = scheduler; this.registry = registry;
         subject = partition.toString();
     }
 
     void setError(KafkaException newError) {
         if (error == null) {
-            firstErrorNanos = context.scheduler().getNanoTime();
+            firstErrorNanos = scheduler.getNanoTime();
         }
         error = newError;
     }
@@ -75,7 +77,7 @@ final class PartitionProblems {
     void publishState(long originOffset, int maxMessageBytes) {
         if (error != null
                 && (!(unwrap(error) instanceof RetriableException)
-                        || context.scheduler().getNanoTime() - firstErrorNanos >= GRACE_PERIOD.toNanos())) {
+                        || scheduler.getNanoTime() - firstErrorNanos >= GRACE_PERIOD.toNanos())) {
             Throwable cause = unwrap(error);
             reportBlocked(
                     originOffset,
@@ -92,7 +94,7 @@ final class PartitionProblems {
                             + (foreignOffset + 1) + ", or delete the copy.");
         } else if (blocked) {
             blocked = false;
-            context.problems().clear(BLOCKED, subject);
+            registry.clear(BLOCKED, subject);
         }
     }
 
@@ -136,12 +138,12 @@ final class PartitionProblems {
 
     /** Clears {@link #BLOCKED}. Incidents stay until they expire, because the next owner cannot detect them again. */
     void close() {
-        context.problems().clear(BLOCKED, subject);
+        registry.clear(BLOCKED, subject);
     }
 
     private void reportBlocked(long originOffset, String cause, String fix) {
         blocked = true;
-        context.problems()
+        registry
                 .report(
                         BLOCKED,
                         subject,
@@ -153,11 +155,11 @@ final class PartitionProblems {
     }
 
     private void reportIncident(String kind, String cause, String fix) {
-        context.problems().report(kind, subject, cause, fix);
+        registry.report(kind, subject, cause, fix);
         Cancellable previousTimer = incidentTimers.put(
                 kind,
-                context.scheduler()
-                        .schedule(INCIDENT_RETENTION, () -> context.problems().clear(kind, subject)));
+                scheduler
+                        .schedule(INCIDENT_RETENTION, () -> registry.clear(kind, subject)));
         if (previousTimer != null) {
             previousTimer.cancel();
         }

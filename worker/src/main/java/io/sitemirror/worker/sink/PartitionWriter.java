@@ -82,7 +82,7 @@ final class PartitionWriter implements FencedLog.Listener {
         RemoteTopic topic = settings.topic();
         partition = new TopicIdPartition(topic.topicId(), index, topic.name());
         appender = context.producer().createAppender(partition);
-        problems = new PartitionProblems(context, partition.topicPartition());
+        problems = new PartitionProblems(context.scheduler(), context.problems(), partition.topicPartition());
         progressNanos = context.scheduler().getNanoTime();
         queue = new RecordQueue(
                 new OriginPartition(topic.origin().site(), topic.origin().name(), index),

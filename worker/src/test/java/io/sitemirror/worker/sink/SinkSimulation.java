@@ -82,6 +82,8 @@ final class SinkSimulation {
             case 0, 1, 2 -> assignShard(random.nextInt(SHARD_COUNT));
             case 3 -> {
                 worker.process().kill();
+// This only removes the process from the origin and the problem registry, which all workers share here.
+worker.task().close();
                 workers.set(workers.indexOf(worker), fixture.startWorker());
                 reassignShardsOf(worker);
             }

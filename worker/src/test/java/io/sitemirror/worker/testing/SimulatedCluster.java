@@ -28,7 +28,7 @@ public final class SimulatedCluster {
     private final ManualScheduler simulation;
     private final Random random;
     private Duration producerExpiration = Duration.ofDays(1);
-    private double faultProbability;
+    private double faultProbability; private boolean leaderEpochsFrozen;
 
     public SimulatedCluster(ManualScheduler simulation, Random random) {
         this.simulation = simulation;
@@ -71,7 +71,12 @@ public final class SimulatedCluster {
         faultProbability = probability;
     }
 
-    public Duration getProducerExpiration() {
+    /** Makes produce clients keep the leader epochs that they last saw, as stale metadata does. */
+public void freezeLeaderEpochs() { leaderEpochsFrozen = true; }
+
+boolean areLeaderEpochsFrozen() { return leaderEpochsFrozen; }
+
+public Duration getProducerExpiration() {
         return producerExpiration;
     }
 

@@ -13,7 +13,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.jspecify.annotations.Nullable;
 
-/** Produces to a {@link SimulatedCluster} by topic ID. Its metadata is always current. */
+/** Produces to a {@link SimulatedCluster} by topic ID. */
 final class SimulatedProduceClient implements ProduceClient {
     private final SimulatedCluster cluster;
     private final Scheduler process;
@@ -25,14 +25,18 @@ final class SimulatedProduceClient implements ProduceClient {
 
     @Override
     public PartitionAppender createAppender(TopicIdPartition partition) {
-        return new PartitionAppender() {
+        return new PartitionAppender() { private int cachedEpoch = -1;
+
+
             @Override
             public TopicIdPartition getPartition() {
                 return partition;
             }
 
             @Override
-            public int getLeaderEpoch() {
+            public int getLeaderEpoch() { if (!cluster.areLeaderEpochsFrozen()) { cachedEpoch = findCurrentEpoch(); } return cachedEpoch; }
+
+private int findCurrentEpoch() {
                 return findLog().map(SimulatedLog::getLeaderEpoch).orElse(-1);
             }
 
@@ -45,7 +49,7 @@ final class SimulatedProduceClient implements ProduceClient {
 
             @Override
             public void append(ProduceBatch batch, AppendListener listener) {
-                int leaderEpoch = getLeaderEpoch();
+                int leaderEpoch = findCurrentEpoch();
                 cluster.sendRequest(
                         process,
                         () -> findLog()

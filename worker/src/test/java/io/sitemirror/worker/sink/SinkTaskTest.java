@@ -1,0 +1,316 @@
+package io.sitemirror.worker.sink;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.time.Duration;
+import org.apache.kafka.common.header.Header;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import java.util.List;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.client.OriginHeader;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import io.sitemirror.worker.testing.TestConfigs;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.sitemirror.worker.sink.SinkFixture.Worker;
+import io.sitemirror.worker.testing.SimulatedLog.Health;
+
+class SinkTaskTest {
+    private final SinkFixture fixture = new SinkFixture(new Random(1), 2, 1);
+    private final InMemoryOrigin origin = fixture.origin;
+
+    @Test
+    void mergesBlocksAndRecordsTheirOffsets() {
+        fixture.publishCatalog(2, 100_000);
+        fixture.startOwner();
+
+        copyRecords(50);
+
+        assertThat(getDataBatches()).hasSize(1);
+        assertThat(fixture.syncs.getAppends(new TopicIdPartition(fixture.getLog(0).getTopicId(), 0, SinkFixture.COPY)))
+                .isEqualTo(fixture.getLog(0).getRecordHistory().stream()
+                        .collect(Collectors.toMap(LogRecord::offset, record -> SinkFixture.decodeHeader(record).offset())));
+    }
+
+    @Test
+    void splitsBatchesIfBrokerLimitIsBelowCatalogLimit() {
+        fixture.getLog(0).setMaxMessageBytes(300);
+        fixture.startOwner();
+
+        copyRecords(30);
+
+        assertThat(fixture.problems.getProblems()).isEmpty();
+    }
+
+    @Test
+    void fencesHealthyPartitionsWhileAnotherIsBelowMinIsr() {
+        fixture.getLog(0).setHealth(Health.BELOW_MIN_ISR);
+        for (int takeover = 0; takeover < 2; takeover++) {
+            Worker worker = fixture.startOwner();
+            fixture.appendToAllPartitions(3);
+            fixture.advanceMillis(200);
+            fixture.assertCopyComplete(1);
+            worker.process().kill();
+        }
+    }
+
+    @Test
+    void copiesAddedPartitionFromItsStartWithoutInterruptingOthers() {
+        setRule("start: latest");
+        fixture.startOwner();
+        fixture.advanceMillis(200);
+        origin.appendRecord(2, fixture.simulation.getCurrentTimeMillis(), 1);
+
+        fixture.publishCatalog(3, 1_000);
+        copyRecords(2);
+
+        assertThat(origin.getSubscribeCount()).isEqualTo(3);
+        assertThat(fixture.getLog(0).getBatches(0, 100)).filteredOn(LogBatch::isMarker).hasSize(1);
+    }
+
+    @Test
+    void keepsResolvedStartPositionAcrossTakeover() {
+        setRule("start: latest");
+        fixture.appendToAllPartitions(2);
+        Worker worker = fixture.startOwner();
+        fixture.advanceMillis(200);
+        worker.process().kill();
+        fixture.appendToAllPartitions(1);
+
+        fixture.startOwner();
+        fixture.advanceMillis(200);
+
+        assertThat(fixture.getCopiedHeaders(0)).extracting(OriginHeader::offset).containsExactly(2L);
+    }
+
+    @Test
+    void pausesAndResumesWithConfiguration() {
+        fixture.startOwner();
+        copyRecords(1);
+
+        setRule("paused: true");
+        fixture.appendToAllPartitions(4);
+        fixture.advanceMillis(2_000);
+        assertThat(fixture.getCopiedHeaders(0)).hasSize(1);
+
+        setRule("paused: false");
+        copyRecords(1);
+    }
+
+    @Test
+    void appendsRecreatedOriginTopicToSameCopy() {
+        fixture.startOwner();
+        copyRecords(5);
+        List<OriginHeader> expected = new ArrayList<>(fixture.getExpectedHeaders(0));
+
+        origin.recreateTopic();
+        fixture.appendToAllPartitions(2);
+        fixture.publishCatalog(2, 1_000);
+        fixture.advanceMillis(200);
+
+        expected.addAll(fixture.getExpectedHeaders(0));
+        assertThat(fixture.getCopiedHeaders(0)).isEqualTo(expected);
+        assertThat(fixture.problems.getProblems()).extracting(Problem::kind).containsOnly(PartitionProblems.ORIGIN_RECREATED);
+    }
+
+    @Test
+    void refillsRecreatedCopy() {
+        fixture.startOwner();
+        copyRecords(5);
+
+        fixture.cluster.createTopic(SinkFixture.COPY, 2);
+        fixture.publishCatalog(2, 1_000);
+
+        copyRecords(1);
+    }
+
+    @Test
+    void resumesFromOffsetSyncsIfTailIsGone() {
+        Worker worker = fixture.startOwner();
+        copyRecords(5);
+        worker.process().kill();
+        fixture.getLog(0).deleteRecordsBefore(Long.MAX_VALUE);
+
+        fixture.startOwner();
+
+        copyRecords(1);
+    }
+
+    @Test
+    void refillsTruncatedIdlePartition() {
+        fixture.startOwner();
+        copyRecords(2);
+        copyRecords(8);
+
+        fixture.getLog(0).truncate(3);
+        copyRecords(0);
+
+        assertOnlyProblem(PartitionProblems.COPY_TRUNCATED, "offsets 3 to 10");
+    }
+
+    @Test
+    void skipsNothingIfTruncatedLogAcceptsLaterBatch() {
+        fixture.startOwner();
+        copyRecords(3);
+        fixture.cluster.freezeLeaderEpochs(); fixture.getLog(0).truncate(0);
+
+        fixture.appendToAllPartitions(1);
+        fixture.advanceMillis(2_000);
+
+        assertThat(fixture.getCopiedHeaders(0)).extracting(OriginHeader::offset).containsExactly(3L, 0L, 1L, 2L, 3L);
+        assertThat(fixture.problems.getProblems()).extracting(Problem::kind).contains(PartitionProblems.DUPLICATE_RECORDS);
+    }
+
+    @Test
+    void renewsFenceOfIdlePartition() {
+        fixture.cluster.setProducerExpiration(Duration.ofMinutes(1));
+        ProduceBatch zombieBatch = takeOverFromZombie();
+
+        fixture.simulation.scheduleRepeatedly(Duration.ofSeconds(1), fixture.cluster::expireProducers);
+        fixture.advanceMillis(300_000);
+
+        assertThatThrownBy(() -> fixture.getLog(0).appendBatch(zombieBatch)).isInstanceOf(InvalidProducerEpochException.class);
+        copyRecords(1);
+    }
+
+    @Test
+    void reportsZombieBatchThatBrokerAccepted() {
+        ProduceBatch zombieBatch = takeOverFromZombie();
+        fixture.cluster.setProducerExpiration(Duration.ZERO);
+        fixture.cluster.expireProducers();
+        fixture.cluster.setProducerExpiration(Duration.ofDays(1));
+        long offset = fixture.getLog(0).appendBatch(zombieBatch);
+
+        fixture.appendToAllPartitions(1);
+        fixture.advanceMillis(2_000);
+
+        assertOnlyProblem(PartitionProblems.DUPLICATE_RECORDS, "offset " + offset);
+    }
+
+    @Test
+    void blocksOnlyPartitionWithOversizeRecord() {
+        Worker worker = fixture.startOwner();
+        copyRecords(2);
+        origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), 2_000);
+
+        assertOnlyFirstPartitionBlocked("origin offset 2", "max.message.bytes of 1000");
+        assertThat(worker.task().getStatus()).singleElement().satisfies(flow -> {
+            assertThat(flow.blockedPartitionCount()).isEqualTo(1);
+            assertThat(flow.copiedRecords()).isEqualTo(7);
+            assertThat(flow.copiedBytes()).isEqualTo(70);
+            assertThat(flow.backlogRecords()).isEqualTo(5);
+            assertThat(flow.lagMs()).isEqualTo(8_000);
+            assertThat(flow.retentionMarginMs()).isEqualTo(52_000);
+        });
+
+        fixture.publishCatalog(2, 3_000);
+        assertResumes();
+    }
+
+    @Test
+    void blocksOnlyPartitionWithoutPermission() {
+        fixture.startOwner();
+        fixture.getLog(0).setAppendError(new TopicAuthorizationException("Denied."));
+
+        assertOnlyFirstPartitionBlocked("TopicAuthorizationException");
+
+        fixture.getLog(0).setAppendError(null);
+        assertResumes();
+    }
+
+    @Test
+    void returnsCreditOfStalledPartition() {
+        fixture.publishCatalog(2, 10_000_000);
+        fixture.startOwner();
+        fixture.getLog(0).setAppendError(new KafkaStorageException("The disk is full."));
+        IntStream.range(0, 3).forEach(index -> origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), 6_000_000));
+        fixture.advanceMillis(100);
+        fixture.getLog(0).setHealth(Health.LEADERLESS);
+
+        assertOnlyFirstPartitionBlocked("no leader");
+        assertThat(origin.getOutstandingCredit()).isZero();
+
+        fixture.getLog(0).setAppendError(null);
+        fixture.getLog(0).setHealth(Health.WRITABLE);
+        assertResumes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void blocksOnForeignRecordUntilDeletedOrAccepted(boolean deleted) {
+        fixture.startOwner();
+        copyRecords(2);
+        long offset = fixture.getLog(0).appendRecords(List.of(new LogRecord(0, 1, null, null, new Header[0])));
+        copyRecords(1);
+
+        assertOnlyFirstPartitionBlocked("Another application", "offset " + offset);
+
+        if (deleted) {
+            fixture.getLog(0).deleteRecordsBefore(offset + 1);
+        } else {
+            setRule("paused: true");
+            setRule("paused: false");
+        }
+        assertResumes();
+    }
+
+    private ProduceBatch takeOverFromZombie() {
+        Worker zombie = fixture.startOwner();
+        copyRecords(1);
+        zombie.process().pause();
+        LogBatch batch = getDataBatches().get(0);
+        fixture.startOwner();
+        fixture.advanceMillis(200);
+        ProduceBatch.Builder builder = new ProduceBatch.Builder(new ProducerIdentity("", batch.producerId(), batch.producerEpoch()), 1, "none", 100);
+        builder.addRecord(1, null, null, new Header[0]);
+        return builder.build();
+    }
+
+    private void copyRecords(int countPerPartition) {
+        fixture.appendToAllPartitions(countPerPartition);
+        fixture.advanceMillis(3_000);
+        fixture.assertCopiesComplete();
+    }
+
+    private void setRule(String setting) {
+        fixture.config.set(TestConfigs.createThreeSites("topics: {rules: [{pattern: orders, " + setting + "}]}"));
+        fixture.advanceMillis(1);
+    }
+
+    private List<LogBatch> getDataBatches() {
+        return fixture.getLog(0).getBatches(0, 100).stream().filter(batch -> !batch.isMarker()).toList();
+    }
+
+    private void assertOnlyFirstPartitionBlocked(String... expectedCause) {
+        fixture.appendToAllPartitions(3);
+        fixture.advanceMillis(8_000);
+        fixture.assertCopyComplete(1);
+        assertThat(fixture.getCopiedHeaders(0)).hasSizeLessThan(origin.getRecords(0).size());
+        assertOnlyProblem(PartitionProblems.BLOCKED, expectedCause);
+    }
+
+    private void assertOnlyProblem(String kind, String... expectedCause) {
+        assertThat(fixture.problems.getProblems()).singleElement().satisfies(problem -> {
+            assertThat(problem.kind()).isEqualTo(kind);
+            assertThat(problem.subject()).isEqualTo("north.orders-0");
+            assertThat(problem.cause()).contains(expectedCause);
+        });
+    }
+
+    private void assertResumes() {
+        copyRecords(1);
+        assertThat(fixture.problems.getProblems()).isEmpty();
+    }
+}
