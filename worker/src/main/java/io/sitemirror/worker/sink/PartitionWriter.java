@@ -142,8 +142,7 @@ final class PartitionWriter implements FencedLog.Listener {
     void attachTo(ShardGeneration newGeneration) {
         detach();
         generation = newGeneration;
-        state = State.FENCING;
-        FenceScope scope = new FenceScope(context, newGeneration, appender, problems::setError);
+        state = State.FENCING; fenceLeaderEpoch = appender.getLeaderEpoch(); FenceScope scope = new FenceScope(context, newGeneration, appender, problems::setError);
         if (newGeneration.hasWritten(partition.topicPartition())) {
             scope.requestSuccessor("needs a new producer epoch to restart its sequence");
         } else {
@@ -252,7 +251,7 @@ final class PartitionWriter implements FencedLog.Listener {
                     misplacedOffset >= 0 ? misplacedOffset : fence.tail().getCopiedEndOffset(), acknowledgedEndOffset);
             acknowledgedEndOffset = 0;
         }
-        fenceLeaderEpoch = Math.max(appender.getLeaderEpoch(), end.leaderEpoch());
+        fenceLeaderEpoch = Math.max(fenceLeaderEpoch, end.leaderEpoch());
         operation = context.syncs().open(partition, end.offset() - 1, end.leaderEpoch(), recorder -> {
             session = new Session(new FencedLog(scope, fence, fenceStartNanos, problems, this), recorder);
             queue.seekTo(

@@ -120,9 +120,7 @@ final class SinkFixture {
     }
 
     void assertCopyComplete(int partition) {
-        assertThat(getCopiedHeaders(partition))
-                .as("copy of partition %d", partition)
-                .isEqualTo(getExpectedHeaders(partition));
+        assertThat(getCopiedHeaders(partition)).as("copy of partition %d", partition).containsExactlyElementsOf(getExpectedHeaders(partition));
     }
 
     void assertCopiesComplete() {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
@@ -129,12 +130,16 @@ worker.task().close();
                         .formatted(
                                 partition,
                                 index,
-                                copied.stream().map(OriginHeader::offset).toList()));
+                                describeLog(partition)));
             }
         }
     }
 
-    private void scheduleWithin(int maxDelayMs, Runnable task) {
+    /** Lists each batch as producer ID, epoch and origin offsets; a marker has no offsets. */
+private String describeLog(int partition) { return fixture.getLog(partition).getBatches(0, Integer.MAX_VALUE).stream()
+ .map(batch -> batch.producerId() + "/" + batch.producerEpoch() + batch.readRecords().stream().map(record -> SinkFixture.decodeHeader(record).offset()).toList()).collect(Collectors.joining(" ")); }
+
+private void scheduleWithin(int maxDelayMs, Runnable task) {
         fixture.simulation.schedule(Duration.ofMillis(random.nextInt(maxDelayMs)), task);
     }
 

@@ -38,7 +38,7 @@ class SinkTaskTest {
 
         copyRecords(50);
 
-        assertThat(getDataBatches()).hasSize(1);
+        assertThat(getDataBatches()).as("the first block, and the seven that arrived during its append").hasSize(2);
         assertThat(fixture.syncs.getAppends(new TopicIdPartition(fixture.getLog(0).getTopicId(), 0, SinkFixture.COPY)))
                 .isEqualTo(fixture.getLog(0).getRecordHistory().stream()
                         .collect(Collectors.toMap(LogRecord::offset, record -> SinkFixture.decodeHeader(record).offset())));
