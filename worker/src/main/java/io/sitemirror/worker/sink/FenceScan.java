@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
@@ -15,7 +16,7 @@ import org.apache.kafka.common.IsolationLevel;
  * <ol>
  *   <li>Commit a marker of the primary ID.
  *   <li>Read from the last copied batch up to that marker, in growing windows.
- *   <li>Commit and read a marker of each backfill ID in that range, or of all if a part of the range is gone.
+ *   <li>Commit and read a marker of each backfill ID that is still at epoch 0 in that range. If a part of the range is gone, do that for the backfill IDs of the most recent epochs.
  * </ol>
  *
  * <p>The range suffices. The writer of the last copied batch had fenced its predecessors, and a generation uses its
@@ -24,6 +25,9 @@ import org.apache.kafka.common.IsolationLevel;
 final class FenceScan extends LogScan {
     private static final long INITIAL_WINDOW = 4;
     private static final long WINDOW_GROWTH_FACTOR = 8;
+/** Ends the search for a producer ID that belongs to another application, or whose transactional ID has expired. */
+private static final int MAX_EPOCH_DISTANCE = 256;
+private static final int INCOMPLETE_TAIL_EPOCH_DISTANCE = 8;
 
     /**
      * A fenced partition.
@@ -79,7 +83,7 @@ final class FenceScan extends LogScan {
             readWindowBefore(startOffset);
         } else {
             setRead(() -> {});
-            selectBackfillWriters(1, chunk.nextPosition());
+            tail.removeUnfencedProducer(primaryWriter.getIdentity().producerId()); selectBackfillWriters(1, chunk.nextPosition());
         }
     }
 
@@ -102,15 +106,18 @@ final class FenceScan extends LogScan {
         openCursor(LogPosition.ofOffset(startOffset));
     }
 
-    /** Learns the producer IDs of the backfill IDs, most recently selected first, until the tail has no unknown one. */
+    /** Learns the producer IDs of earlier backfill IDs, newest first, until the tail has no unknown one. */
     private void selectBackfillWriters(int epochDistance, LogPosition readPosition) {
         if (isCancelled()) {
             return;
         }
-        if (epochDistance <= ShardGeneration.BACKFILL_ID_COUNT && !tail.containsOnly(writers)) {
+        boolean mayBeDeleted = !tail.isComplete() && epochDistance <= INCOMPLETE_TAIL_EPOCH_DISTANCE;
+if (epochDistance <= Math.min(MAX_EPOCH_DISTANCE, primaryWriter.getIdentity().epoch()) && (mayBeDeleted || tail.hasUnfencedProducers())) {
             MarkerWriter writer = scope.generation().getBackfillWriter(epochDistance);
             writer.awaitIdentity(() -> {
-                if (tail.mayContain(writer)) {
+                ProducerIdentity identity = writer.getIdentity();
+// Obtaining epoch 0 here means that no generation has it.
+if (tail.removeUnfencedProducer(identity.producerId()) || (mayBeDeleted && identity.epoch() > 0)) {
                     writers.add(writer);
                 }
                 selectBackfillWriters(epochDistance + 1, readPosition);

@@ -116,7 +116,7 @@ final class FencedLog implements AppendListener {
             verifyLog();
         } else if (!isBackfilling() && !isRecent(records.getMaxTimestamp())) {
             startScan(-1, scope.generation().getBackfillWriter(0));
-        } else if (writer.isExhausted()) {
+        } else if (isBackfilling() && writer.getIdentity().epoch() != 0) { scope.requestSuccessor("needs an unused backfill ID"); } else if (writer.isExhausted()) {
             listener.onFailure(new TimeoutException(
                     "The shard needs a new producer ID, which requires all of its partitions to be writable."));
         } else {

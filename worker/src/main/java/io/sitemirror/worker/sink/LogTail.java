@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A summary of a copy from its last copied batch on, built by adding batches in log order. */
 final class LogTail {
-    private final Set<Long> producerIds = new HashSet<>();
+    private final Set<Long> unfencedProducerIds = new HashSet<>();
     private final long misplacedOffset;
     private @Nullable OriginPosition positionBeforeMisplacedBatch;
     private long nextOffset;
@@ -36,20 +36,20 @@ final class LogTail {
         complete &= batch.baseOffset() <= nextOffset;
         nextOffset = batch.lastOffset() + 1;
         if (batch.isMarker()) {
-            producerIds.add(batch.producerId());
+            addProducer(batch);
             return;
         }
         try (RecordIterator records = batch.records().get()) {
             LogRecord record = records.readNext();
             if (record == null) {
-                producerIds.add(batch.producerId());
+                addProducer(batch);
             } else if (batch.kind() == LogBatch.Kind.TRANSACTIONAL
                     || batch.producerId() < 0
                     || findNextPosition(record) == null) {
                 foreignOffset = batch.lastOffset();
             } else {
                 if (misplacedOffset < 0 || batch.baseOffset() < misplacedOffset) {
-                    producerIds.clear();
+                    unfencedProducerIds.clear();
                     copiedEndOffset = nextOffset;
                     foreignOffset = -1;
                     complete = true;
@@ -57,7 +57,7 @@ final class LogTail {
                         positionBeforeMisplacedBatch = findNextPosition(record);
                     }
                 }
-                producerIds.add(batch.producerId());
+                addProducer(batch);
             }
         }
     }
@@ -77,18 +77,17 @@ final class LogTail {
         return positionBeforeMisplacedBatch;
     }
 
-    /** Returns whether {@code writer}'s producer ID is in the tail, or could be in a part that was deleted. */
-    boolean mayContain(MarkerWriter writer) {
-        return !complete || producerIds.stream().anyMatch(writer::hasProducerId);
-    }
+    /** Returns whether retention and compaction have removed nothing from the last copied batch on. */
+boolean isComplete() { return complete; }
 
-    /** Returns whether the tail is known to have no producer IDs except those of {@code writers}. */
-    boolean containsOnly(List<MarkerWriter> writers) {
-        return complete
-                && producerIds.stream().allMatch(id -> writers.stream().anyMatch(writer -> writer.hasProducerId(id)));
-    }
+/** Removes {@code producerId} from the IDs whose last entry has epoch 0, and returns whether it was one of them. */
+boolean removeUnfencedProducer(long producerId) { return unfencedProducerIds.remove(producerId); }
 
-    private static @Nullable OriginPosition findNextPosition(LogRecord record) {
+boolean hasUnfencedProducers() { return !unfencedProducerIds.isEmpty(); }
+
+private void addProducer(LogBatch batch) { if (batch.producerEpoch() == 0) { unfencedProducerIds.add(batch.producerId()); } else { unfencedProducerIds.remove(batch.producerId()); } }
+
+private static @Nullable OriginPosition findNextPosition(LogRecord record) {
         Header[] headers = record.headers();
         Header last = headers.length == 0 ? null : headers[headers.length - 1];
         try {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -12,14 +13,9 @@ import org.apache.kafka.common.TopicPartition;
  * One epoch of a shard's primary transactional ID, and the backfill IDs that it has initialized.
  *
  * <p>A broker expires a producer by its last batch's timestamp, and then accepts any epoch. The primary ID therefore
- * writes only batches with a recent timestamp. Other batches use the backfill ID that the primary epoch selects. It
- * differs from those of the preceding epochs, so their fence markers stay the last entries of their producer IDs. See
- * {@code journal/producer-state-expiry.md}.
+ * writes only batches with a recent timestamp. Other batches use a backfill ID that no other generation writes records with, and only its epoch 0. A successor's marker for that ID thus stays its last entry, with a current timestamp. See {@code journal/producer-state-expiry.md}.
  */
 final class ShardGeneration {
-    /** A stored format. It is odd because an aborted transaction advances the epoch by two. */
-    static final int BACKFILL_ID_COUNT = 7;
-
     private final Map<Integer, MarkerWriter> backfillWriters = new TreeMap<>();
     private final Set<TopicPartition> writtenPartitions = new HashSet<>();
     private final SinkContext context;
@@ -40,15 +36,11 @@ final class ShardGeneration {
         return primaryWriter;
     }
 
-    /** Returns a new epoch of the backfill ID that was selected {@code epochDistance} primary epochs ago. */
-    MarkerWriter getBackfillWriter(int epochDistance) {
-        return backfillWriters.computeIfAbsent(
-                Math.floorMod(primaryWriter.getIdentity().epoch() - epochDistance, BACKFILL_ID_COUNT),
-                index -> new MarkerWriter(
-                        context, shard.getTransactionalId() + ".backfill-" + index, this::requestSuccessor));
-    }
+    /** Returns a new epoch of the backfill ID of the generation {@code epochDistance} primary epochs before this one. */
+MarkerWriter getBackfillWriter(int epochDistance) { ProducerIdentity primary = primaryWriter.getIdentity();
+return backfillWriters.computeIfAbsent(primary.epoch() - epochDistance, epoch -> new MarkerWriter(context, shard.getBackfillId(primary.producerId(), epoch), this::requestSuccessor)); }
 
-    boolean hasProducerId(long producerId) {
+boolean hasProducerId(long producerId) {
         return streamWriters().anyMatch(writer -> writer.hasProducerId(producerId));
     }
 
@@ -61,17 +53,10 @@ final class ShardGeneration {
         return writtenPartitions.contains(partition);
     }
 
-    /** Replaces an exhausted producer ID, if there is one. Every partition of the shard must have been fenced. */
-    void rotateExhaustedProducerId() {
-        if (!rotating) {
-            streamWriters().filter(MarkerWriter::isExhausted).findFirst().ifPresent(writer -> {
-                rotating = true;
-                writer.rotateProducerId();
-            });
-        }
-    }
+    /** Replaces the primary producer ID if it is exhausted. Every partition of the shard must have been fenced. */
+void rotateExhaustedProducerId() { if (!rotating && primaryWriter.isExhausted()) { rotating = true; primaryWriter.rotateProducerId(); } }
 
-    /** Ends this generation in a later task, so that the shard is fenced again with a new epoch. */
+/** Ends this generation in a later task, so that the shard is fenced again with a new epoch. */
     void requestSuccessor(String reason) {
         context.scheduler().execute(() -> {
             if (!closed) {

@@ -11,7 +11,10 @@ record ShardId(String origin, int index) {
         return "__sitemirror.sink." + origin + "." + index;
     }
 
-    boolean isOwnedBy(WorkerInfo worker, SiteAssignment assignment) {
+    /** Returns the backfill transactional ID of the generation with this primary identity. It is a stored format too. */
+String getBackfillId(long primaryProducerId, int primaryEpoch) { return getTransactionalId() + ".backfill-" + primaryProducerId + "-" + primaryEpoch; }
+
+boolean isOwnedBy(WorkerInfo worker, SiteAssignment assignment) {
         List<WorkerInfo> owners = assignment.sinkOwners().getOrDefault(origin, List.of());
         return index < owners.size() && owners.get(index).equals(worker);
     }

@@ -37,7 +37,7 @@ final class SinkSimulation {
         fixture.cluster.setProducerExpiration(chooseFrom(List.of(Duration.ofSeconds(40), Duration.ofDays(1))));
         fixture.cluster.getCoordinator().setMarkerLossProbability(chooseFrom(List.of(0.0, 0.2)));
         if (random.nextInt(5) == 0) {
-            fixture.cluster.getCoordinator().setInitialEpoch(MarkerWriter.FIRST_RESERVED_EPOCH - random.nextInt(4));
+            fixture.cluster.getCoordinator().setNextEpoch(new ShardId(InMemoryOrigin.SITE, 0).getTransactionalId(), MarkerWriter.FIRST_RESERVED_EPOCH - random.nextInt(4));
         }
         customizer.accept(fixture);
         workers.addAll(List.of(fixture.startOwner(), fixture.startWorker(), fixture.startWorker()));

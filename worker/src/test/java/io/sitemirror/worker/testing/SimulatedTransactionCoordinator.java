@@ -35,19 +35,17 @@ public final class SimulatedTransactionCoordinator {
     private final Map<String, Transaction> transactions = new HashMap<>();
     private final SimulatedCluster cluster;
     private long nextProducerId = 1_000;
-    private short initialEpoch;
+    
     private double markerLossProbability;
 
     SimulatedTransactionCoordinator(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
 
-    /** Sets the first epoch of new transactional IDs, which brings epoch exhaustion within reach of a test. */
-    public void setInitialEpoch(int epoch) {
-        initialEpoch = (short) epoch;
-    }
+    /** Sets the next epoch of {@code transactionalId}, which brings epoch exhaustion within reach of a test. */
+public void setNextEpoch(String transactionalId, int epoch) { transactions.put(transactionalId, new Transaction(transactionalId, epoch)); }
 
-    /** Sets the probability that a partition is leaderless just when its marker is due. */
+/** Sets the probability that a partition is leaderless just when its marker is due. */
     public void setMarkerLossProbability(double probability) {
         markerLossProbability = probability;
     }
@@ -76,7 +74,7 @@ public final class SimulatedTransactionCoordinator {
         private int pendingMarkerCount;
         private @Nullable Boolean lastResult;
 
-        Transaction(String transactionalId) {
+        Transaction(String transactionalId, int initialEpoch) {
             producer = new ProducerIdentity(transactionalId, nextProducerId++, (short) (initialEpoch - 1));
         }
 
@@ -179,7 +177,7 @@ public final class SimulatedTransactionCoordinator {
                 Consumer<KafkaException> onFailure) {
             sendRequest(
                     () -> transactions
-                            .computeIfAbsent(transactionalId, Transaction::new)
+                            .computeIfAbsent(transactionalId, id -> new Transaction(id, 0))
                             .initProducer(timeout),
                     onSuccess,
                     onFailure);
