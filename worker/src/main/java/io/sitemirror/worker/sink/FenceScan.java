@@ -25,9 +25,10 @@ import org.apache.kafka.common.IsolationLevel;
 final class FenceScan extends LogScan {
     private static final long INITIAL_WINDOW = 4;
     private static final long WINDOW_GROWTH_FACTOR = 8;
-/** Ends the search for a producer ID that belongs to another application, or whose transactional ID has expired. */
-private static final int MAX_EPOCH_DISTANCE = 256;
-private static final int INCOMPLETE_TAIL_EPOCH_DISTANCE = 8;
+    /** Ends the search for a producer ID that belongs to another application, or whose transactional ID has expired. */
+    private static final int MAX_EPOCH_DISTANCE = 256;
+
+    private static final int INCOMPLETE_TAIL_EPOCH_DISTANCE = 8;
 
     /**
      * A fenced partition.
@@ -67,9 +68,10 @@ private static final int INCOMPLETE_TAIL_EPOCH_DISTANCE = 8;
     }
 
     @Override
-    void onBatch(LogBatch batch, boolean requiredMarker) {
+    void onBatch(LogBatch batch) {
         tail.addBatch(batch);
-        if (requiredMarker) {
+        // The marker that fences a backfill ID can be a delayed one of an earlier generation.
+        if (batch.isMarker()) {
             fenceEnd = new LogPosition(batch.leaderEpoch(), batch.lastOffset() + 1);
         }
     }
@@ -83,7 +85,8 @@ private static final int INCOMPLETE_TAIL_EPOCH_DISTANCE = 8;
             readWindowBefore(startOffset);
         } else {
             setRead(() -> {});
-            tail.removeUnfencedProducer(primaryWriter.getIdentity().producerId()); selectBackfillWriters(1, chunk.nextPosition());
+            tail.removeUnfencedProducer(primaryWriter.getIdentity().producerId());
+            selectBackfillWriters(1, chunk.nextPosition());
         }
     }
 
@@ -112,12 +115,15 @@ private static final int INCOMPLETE_TAIL_EPOCH_DISTANCE = 8;
             return;
         }
         boolean mayBeDeleted = !tail.isComplete() && epochDistance <= INCOMPLETE_TAIL_EPOCH_DISTANCE;
-if (epochDistance <= Math.min(MAX_EPOCH_DISTANCE, primaryWriter.getIdentity().epoch()) && (mayBeDeleted || tail.hasUnfencedProducers())) {
+        if (epochDistance
+                        <= Math.min(
+                                MAX_EPOCH_DISTANCE, primaryWriter.getIdentity().epoch())
+                && (mayBeDeleted || tail.hasUnfencedProducers())) {
             MarkerWriter writer = scope.generation().getBackfillWriter(epochDistance);
             writer.awaitIdentity(() -> {
                 ProducerIdentity identity = writer.getIdentity();
-// Obtaining epoch 0 here means that no generation has it.
-if (tail.removeUnfencedProducer(identity.producerId()) || (mayBeDeleted && identity.epoch() > 0)) {
+                // Obtaining epoch 0 here means that no generation has it.
+                if (tail.removeUnfencedProducer(identity.producerId()) || (mayBeDeleted && identity.epoch() > 0)) {
                     writers.add(writer);
                 }
                 selectBackfillWriters(epochDistance + 1, readPosition);

@@ -114,11 +114,13 @@ final class FencedLog implements AppendListener {
         if (idleNanos > scope.context().getRenewalInterval().toNanos()
                 || (isBackfilling() && idleNanos > MAX_BACKFILL_IDLE_TIME.toNanos())) {
             verifyLog();
-        } else if (!isBackfilling() && !isRecent(records.getMaxTimestamp())) {
-            startScan(-1, scope.generation().getBackfillWriter(0));
-        } else if (isBackfilling() && writer.getIdentity().epoch() != 0) { scope.requestSuccessor("needs an unused backfill ID"); } else if (writer.isExhausted()) {
+        } else if (scope.generation().getPrimaryWriter().isExhausted()) {
             listener.onFailure(new TimeoutException(
                     "The shard needs a new producer ID, which requires all of its partitions to be writable."));
+        } else if (!isBackfilling() && !isRecent(records.getMaxTimestamp())) {
+            startScan(-1, scope.generation().getBackfillWriter(0));
+        } else if (isBackfilling() && writer.getIdentity().epoch() != 0) {
+            scope.requestSuccessor("needs an unused backfill ID");
         } else {
             if (nextSequence == 0) {
                 scope.generation().markWritten(scope.appender().getPartition().topicPartition());

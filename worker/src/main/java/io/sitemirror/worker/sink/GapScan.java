@@ -62,7 +62,7 @@ final class GapScan extends LogScan {
     }
 
     @Override
-    void onBatch(LogBatch batch, boolean requiredMarker) {
+    void onBatch(LogBatch batch) {
         boolean ownRecords = !batch.isMarker() && writer.hasWritten(batch);
         if (!knownEndConfirmed) {
             knownEndConfirmed = ownRecords && batch.lastOffset() == knownEnd.offset() - 1;

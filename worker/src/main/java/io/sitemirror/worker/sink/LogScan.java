@@ -8,7 +8,6 @@ import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 
@@ -29,8 +28,7 @@ abstract class LogScan implements LogListener, Cancellable {
         this.scope = scope;
     }
 
-    /** Receives each batch. {@code requiredMarker} is true for the first marker of each required writer. */
-    abstract void onBatch(LogBatch batch, boolean requiredMarker);
+    abstract void onBatch(LogBatch batch);
 
     /** Receives each chunk that ends at the high watermark with no marker missing, after its batches. */
     abstract void onLogEnd(LogChunk chunk);
@@ -41,7 +39,10 @@ abstract class LogScan implements LogListener, Cancellable {
             if (scope.generation().getPrimaryWriter().isFencedBy(batch)) {
                 abort("was fenced by producer epoch " + batch.producerEpoch());
             } else {
-                onBatch(batch, batch.isMarker() && removeMissingMarker(batch));
+                if (batch.isMarker()) {
+                    removeMissingMarker(batch);
+                }
+                onBatch(batch);
             }
             if (cancelled) {
                 return;
@@ -114,11 +115,11 @@ abstract class LogScan implements LogListener, Cancellable {
                                 () -> commitMarker(writer, Math.min(2 * timeoutMs, MAX_MARKER_TIMEOUT_MS))));
     }
 
-    private boolean removeMissingMarker(LogBatch marker) {
-        Optional<MarkerWriter> writer = missingMarkers.keySet().stream()
+    private void removeMissingMarker(LogBatch marker) {
+        missingMarkers.keySet().stream()
                 .filter(candidate -> candidate.hasWritten(marker))
-                .findFirst();
-        writer.map(missingMarkers::remove).ifPresent(Cancellable::cancel);
-        return writer.isPresent();
+                .findFirst()
+                .map(missingMarkers::remove)
+                .ifPresent(Cancellable::cancel);
     }
 }

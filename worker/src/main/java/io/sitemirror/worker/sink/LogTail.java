@@ -6,7 +6,6 @@ import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -78,16 +77,28 @@ final class LogTail {
     }
 
     /** Returns whether retention and compaction have removed nothing from the last copied batch on. */
-boolean isComplete() { return complete; }
+    boolean isComplete() {
+        return complete;
+    }
 
-/** Removes {@code producerId} from the IDs whose last entry has epoch 0, and returns whether it was one of them. */
-boolean removeUnfencedProducer(long producerId) { return unfencedProducerIds.remove(producerId); }
+    /** Removes {@code producerId} from the IDs whose last entry has epoch 0, and returns whether it was one of them. */
+    boolean removeUnfencedProducer(long producerId) {
+        return unfencedProducerIds.remove(producerId);
+    }
 
-boolean hasUnfencedProducers() { return !unfencedProducerIds.isEmpty(); }
+    boolean hasUnfencedProducers() {
+        return !unfencedProducerIds.isEmpty();
+    }
 
-private void addProducer(LogBatch batch) { if (batch.producerEpoch() == 0) { unfencedProducerIds.add(batch.producerId()); } else { unfencedProducerIds.remove(batch.producerId()); } }
+    private void addProducer(LogBatch batch) {
+        if (batch.producerEpoch() == 0) {
+            unfencedProducerIds.add(batch.producerId());
+        } else {
+            unfencedProducerIds.remove(batch.producerId());
+        }
+    }
 
-private static @Nullable OriginPosition findNextPosition(LogRecord record) {
+    private static @Nullable OriginPosition findNextPosition(LogRecord record) {
         Header[] headers = record.headers();
         Header last = headers.length == 0 ? null : headers[headers.length - 1];
         try {

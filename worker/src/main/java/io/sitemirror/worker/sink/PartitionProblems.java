@@ -1,10 +1,10 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.status.ProblemRegistry;
-import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,7 +31,8 @@ final class PartitionProblems {
     private static final Duration INCIDENT_RETENTION = Duration.ofHours(1);
 
     private final Map<String, Cancellable> incidentTimers = new HashMap<>();
-    private final Scheduler scheduler; private final ProblemRegistry registry;
+    private final Scheduler scheduler;
+    private final ProblemRegistry registry;
     private final String subject;
     private @Nullable KafkaException error;
     private long firstErrorNanos;
@@ -40,7 +41,8 @@ final class PartitionProblems {
     private boolean blocked;
 
     PartitionProblems(Scheduler scheduler, ProblemRegistry registry, TopicPartition partition) {
-        this.scheduler = scheduler; this.registry = registry;
+        this.scheduler = scheduler;
+        this.registry = registry;
         subject = partition.toString();
     }
 
@@ -143,23 +145,20 @@ final class PartitionProblems {
 
     private void reportBlocked(long originOffset, String cause, String fix) {
         blocked = true;
-        registry
-                .report(
-                        BLOCKED,
-                        subject,
-                        (originOffset < 0
-                                        ? "Copying cannot start. "
-                                        : "Copying stopped at origin offset " + originOffset + ". ")
-                                + cause,
-                        fix);
+        registry.report(
+                BLOCKED,
+                subject,
+                (originOffset < 0
+                                ? "Copying cannot start. "
+                                : "Copying stopped at origin offset " + originOffset + ". ")
+                        + cause,
+                fix);
     }
 
     private void reportIncident(String kind, String cause, String fix) {
         registry.report(kind, subject, cause, fix);
-        Cancellable previousTimer = incidentTimers.put(
-                kind,
-                scheduler
-                        .schedule(INCIDENT_RETENTION, () -> registry.clear(kind, subject)));
+        Cancellable previousTimer =
+                incidentTimers.put(kind, scheduler.schedule(INCIDENT_RETENTION, () -> registry.clear(kind, subject)));
         if (previousTimer != null) {
             previousTimer.cancel();
         }

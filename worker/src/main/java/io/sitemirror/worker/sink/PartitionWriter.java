@@ -142,7 +142,9 @@ final class PartitionWriter implements FencedLog.Listener {
     void attachTo(ShardGeneration newGeneration) {
         detach();
         generation = newGeneration;
-        state = State.FENCING; fenceLeaderEpoch = appender.getLeaderEpoch(); FenceScope scope = new FenceScope(context, newGeneration, appender, problems::setError);
+        state = State.FENCING;
+        fenceLeaderEpoch = appender.getLeaderEpoch();
+        FenceScope scope = new FenceScope(context, newGeneration, appender, problems::setError);
         if (newGeneration.hasWritten(partition.topicPartition())) {
             scope.requestSuccessor("needs a new producer epoch to restart its sequence");
         } else {

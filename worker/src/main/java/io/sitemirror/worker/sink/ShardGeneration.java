@@ -37,10 +37,15 @@ final class ShardGeneration {
     }
 
     /** Returns a new epoch of the backfill ID of the generation {@code epochDistance} primary epochs before this one. */
-MarkerWriter getBackfillWriter(int epochDistance) { ProducerIdentity primary = primaryWriter.getIdentity();
-return backfillWriters.computeIfAbsent(primary.epoch() - epochDistance, epoch -> new MarkerWriter(context, shard.getBackfillId(primary.producerId(), epoch), this::requestSuccessor)); }
+    MarkerWriter getBackfillWriter(int epochDistance) {
+        ProducerIdentity primary = primaryWriter.getIdentity();
+        return backfillWriters.computeIfAbsent(
+                primary.epoch() - epochDistance,
+                epoch -> new MarkerWriter(
+                        context, shard.getBackfillId(primary.producerId(), epoch), this::requestSuccessor));
+    }
 
-boolean hasProducerId(long producerId) {
+    boolean hasProducerId(long producerId) {
         return streamWriters().anyMatch(writer -> writer.hasProducerId(producerId));
     }
 
@@ -54,9 +59,14 @@ boolean hasProducerId(long producerId) {
     }
 
     /** Replaces the primary producer ID if it is exhausted. Every partition of the shard must have been fenced. */
-void rotateExhaustedProducerId() { if (!rotating && primaryWriter.isExhausted()) { rotating = true; primaryWriter.rotateProducerId(); } }
+    void rotateExhaustedProducerId() {
+        if (!rotating && primaryWriter.isExhausted()) {
+            rotating = true;
+            primaryWriter.rotateProducerId();
+        }
+    }
 
-/** Ends this generation in a later task, so that the shard is fenced again with a new epoch. */
+    /** Ends this generation in a later task, so that the shard is fenced again with a new epoch. */
     void requestSuccessor(String reason) {
         context.scheduler().execute(() -> {
             if (!closed) {

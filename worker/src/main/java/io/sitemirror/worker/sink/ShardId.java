@@ -12,9 +12,11 @@ record ShardId(String origin, int index) {
     }
 
     /** Returns the backfill transactional ID of the generation with this primary identity. It is a stored format too. */
-String getBackfillId(long primaryProducerId, int primaryEpoch) { return getTransactionalId() + ".backfill-" + primaryProducerId + "-" + primaryEpoch; }
+    String getBackfillId(long primaryProducerId, int primaryEpoch) {
+        return getTransactionalId() + ".backfill-" + primaryProducerId + "-" + primaryEpoch;
+    }
 
-boolean isOwnedBy(WorkerInfo worker, SiteAssignment assignment) {
+    boolean isOwnedBy(WorkerInfo worker, SiteAssignment assignment) {
         List<WorkerInfo> owners = assignment.sinkOwners().getOrDefault(origin, List.of());
         return index < owners.size() && owners.get(index).equals(worker);
     }

@@ -1,32 +1,39 @@
 package io.sitemirror.worker.sink;
 
-import java.util.ArrayList;
-import org.apache.kafka.common.header.Header;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.status.Problem;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
-import io.sitemirror.worker.feed.RecordBlock;
-import org.junit.jupiter.api.Test;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.lang.reflect.Proxy;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.Test;
 
 class RecordQueueTest {
     private static final Uuid TOPIC_ID = new Uuid(1, 1);
 
     private final SinkFixture fixture = new SinkFixture(new Random(1), 1, 1);
-    private final RecordQueue queue = new RecordQueue(new OriginPartition("north", "orders", 0),
-            new PartitionProblems(fixture.simulation, fixture.problems, new TopicPartition(SinkFixture.COPY, 0)), 0, () -> {});
+    private final RecordQueue queue = new RecordQueue(
+            new OriginPartition("north", "orders", 0),
+            new PartitionProblems(fixture.simulation, fixture.problems, new TopicPartition(SinkFixture.COPY, 0)),
+            0,
+            () -> {});
     private final List<String> events = new ArrayList<>();
     private final PartitionRecorder recorder = (PartitionRecorder) Proxy.newProxyInstance(
-            PartitionRecorder.class.getClassLoader(), new Class<?>[] {PartitionRecorder.class},
+            PartitionRecorder.class.getClassLoader(),
+            new Class<?>[] {PartitionRecorder.class},
             (proxy, method, arguments) -> events.add(method.getName() + " "
-                    + (arguments[0] instanceof OriginPosition position ? position.offset() : arguments[2] + " at " + arguments[0])));
+                    + (arguments[0] instanceof OriginPosition position
+                            ? position.offset()
+                            : arguments[2] + " at " + arguments[0])));
 
     @Test
     void recordsLossAndDivergenceBetweenTheirNeighboringRecords() {
@@ -44,10 +51,23 @@ class RecordQueueTest {
             copyOffset += recordCount;
         }
 
-        assertThat(events).containsExactly("recordStart 0", "recordAppend 0 at 100", "recordAppend 2 at 101", "recordProgress 4",
-                "recordLoss 10", "recordAppend 10 at 102", "recordProgress 12", "recordStart 10", "recordAppend 10 at 103", "recordProgress 11");
-        assertThat(fixture.problems.getProblems()).extracting(Problem::cause).satisfiesExactlyInAnyOrder(
-                cause -> assertThat(cause).contains("deleted offsets 4 to 9"), cause -> assertThat(cause).contains("lost offsets 10 to 11"));
+        assertThat(events)
+                .containsExactly(
+                        "recordStart 0",
+                        "recordAppend 0 at 100",
+                        "recordAppend 2 at 101",
+                        "recordProgress 4",
+                        "recordLoss 10",
+                        "recordAppend 10 at 102",
+                        "recordProgress 12",
+                        "recordStart 10",
+                        "recordAppend 10 at 103",
+                        "recordProgress 11");
+        assertThat(fixture.problems.getProblems())
+                .extracting(Problem::cause)
+                .satisfiesExactlyInAnyOrder(
+                        cause -> assertThat(cause).contains("deleted offsets 4 to 9"),
+                        cause -> assertThat(cause).contains("lost offsets 10 to 11"));
     }
 
     @Test
@@ -62,9 +82,16 @@ class RecordQueueTest {
         assertThat(queue.isEmpty()).isTrue();
     }
 
-    private static OriginPosition createPosition(long offset) { return new OriginPosition(TOPIC_ID, 0, offset); }
+    private static OriginPosition createPosition(long offset) {
+        return new OriginPosition(TOPIC_ID, 0, offset);
+    }
 
     private static RecordBlock createBlock(long recordOffset, long nextOffset) {
-        return new RecordBlock(List.of(new OriginRecord(recordOffset, 0, 1, null, null, new Header[0])), "none", createPosition(nextOffset), nextOffset, 10);
+        return new RecordBlock(
+                List.of(new OriginRecord(recordOffset, 0, 1, null, null, new Header[0])),
+                "none",
+                createPosition(nextOffset),
+                nextOffset,
+                10);
     }
 }

@@ -120,7 +120,9 @@ final class SinkFixture {
     }
 
     void assertCopyComplete(int partition) {
-        assertThat(getCopiedHeaders(partition)).as("copy of partition %d", partition).containsExactlyElementsOf(getExpectedHeaders(partition));
+        assertThat(getCopiedHeaders(partition))
+                .as("copy of partition %d", partition)
+                .containsExactlyElementsOf(getExpectedHeaders(partition));
     }
 
     void assertCopiesComplete() {

@@ -1,48 +1,49 @@
 package io.sitemirror.worker.sink;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.AfterEach;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
-import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
-import io.sitemirror.worker.kafka.BrokerTransactionClient;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.time.Duration;
-import io.sitemirror.worker.testing.EmbeddedKafka;
-import java.util.HashMap;
-import org.apache.kafka.common.header.Header;
-import java.util.stream.IntStream;
-import io.sitemirror.worker.kafka.KafkaClients;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import io.sitemirror.worker.kafka.KafkaEventLoop;
-import java.util.List;
-import io.sitemirror.worker.kafka.fetch.LogReader;
-import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
-import io.sitemirror.worker.runtime.ObservableValue;
-import io.sitemirror.client.OriginHeader;
-import io.sitemirror.worker.feed.OriginRecord;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sitemirror.worker.status.Problem;
-import io.sitemirror.worker.status.ProblemRegistry;
-import org.apache.kafka.common.header.internals.RecordHeader;
-import org.junit.jupiter.api.Test;
-import io.sitemirror.worker.testing.TestConfigs;
-import io.sitemirror.worker.topic.TopicCatalog;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.sitemirror.worker.coordination.WorkerInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.kafka.BrokerTransactionClient;
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sink against a real broker, which expires producers by timestamp ten times per second. */
 class SinkIT {
@@ -64,7 +65,8 @@ class SinkIT {
     void createCopy() throws Exception {
         NewTopic topic = new NewTopic(copy, PARTITION_COUNT, (short) 1)
                 .configs(Map.of("retention.ms", "-1", "max.message.bytes", Integer.toString(MAX_MESSAGE_BYTES)));
-        catalog.set(origin.createCatalog(copy, admin.createTopics(List.of(topic)).topicId(copy).get(), PARTITION_COUNT, MAX_MESSAGE_BYTES));
+        catalog.set(origin.createCatalog(
+                copy, admin.createTopics(List.of(topic)).topicId(copy).get(), PARTITION_COUNT, MAX_MESSAGE_BYTES));
     }
 
     @AfterEach
@@ -80,8 +82,14 @@ class SinkIT {
         origin.setCodec(codec);
         origin.appendRecord(0, timestamp, null, null);
         origin.appendRecord(0, -1, ByteBuffer.allocate(0), ByteBuffer.allocate(0));
-        origin.appendRecord(2, timestamp - 5, ByteBuffer.wrap(new byte[] {1, 2, 3}, 1, 2), ByteBuffer.wrap(new byte[] {4}),
-                new RecordHeader("b", null), new RecordHeader(OriginHeader.KEY, new byte[] {9}), new RecordHeader("b", new byte[0]));
+        origin.appendRecord(
+                2,
+                timestamp - 5,
+                ByteBuffer.wrap(new byte[] {1, 2, 3}, 1, 2),
+                ByteBuffer.wrap(new byte[] {4}),
+                new RecordHeader("b", null),
+                new RecordHeader(OriginHeader.KEY, new byte[] {9}),
+                new RecordHeader("b", new byte[0]));
 
         startOwner();
 
@@ -95,14 +103,18 @@ class SinkIT {
         for (int takeover = 0; takeover < 4; takeover++) {
             SinkTask task = startOwner();
             await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(2)).until(() -> {
-                IntStream.range(0, PARTITION_COUNT).forEach(partition -> origin.appendRecord(partition, timestamp, 100));
-                return task.getStatus().stream().anyMatch(flow -> flow.activePartitionCount() == PARTITION_COUNT && flow.copiedRecords() > 0);
+                IntStream.range(0, PARTITION_COUNT)
+                        .forEach(partition -> origin.appendRecord(partition, timestamp, 100));
+                return task.getStatus().stream()
+                        .anyMatch(flow -> flow.activePartitionCount() == PARTITION_COUNT && flow.copiedRecords() > 0);
             });
         }
 
         assertCopyEqualsOrigin("read_committed");
         assertCopyEqualsOrigin("read_uncommitted");
-        assertThat(problems.getProblems()).extracting(Problem::kind).doesNotContain(PartitionProblems.DUPLICATE_RECORDS);
+        assertThat(problems.getProblems())
+                .extracting(Problem::kind)
+                .doesNotContain(PartitionProblems.DUPLICATE_RECORDS);
     }
 
     @Test
@@ -111,11 +123,18 @@ class SinkIT {
             origin.appendRecord(0, System.currentTimeMillis(), valueSize);
         }
         startOwner();
-        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(problems.getProblems()).extracting(Problem::cause)
-                .anySatisfy(cause -> assertThat(cause).contains("origin offset 2", "max.message.bytes of 5000")));
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(problems.getProblems())
+                        .extracting(Problem::cause)
+                        .anySatisfy(
+                                cause -> assertThat(cause).contains("origin offset 2", "max.message.bytes of 5000")));
 
-        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, copy),
-                List.of(new AlterConfigOp(new ConfigEntry("max.message.bytes", "9000"), AlterConfigOp.OpType.SET)))).all().get();
+        admin.incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.TOPIC, copy),
+                        List.of(new AlterConfigOp(
+                                new ConfigEntry("max.message.bytes", "9000"), AlterConfigOp.OpType.SET))))
+                .all()
+                .get();
 
         assertCopyEqualsOrigin("read_uncommitted");
         await().atMost(TIMEOUT).until(() -> problems.getProblems().isEmpty());
@@ -127,27 +146,47 @@ class SinkIT {
         ManualMembership membership = new ManualMembership(eventLoops.size(), owners);
         owners.replaceAll(previous -> membership.getSelf());
         membership.refreshView();
-        return CompletableFuture.supplyAsync(() -> {
-            LogReader reader = new BrokerLogReader(eventLoop, Duration.ofMillis(10));
-            SinkContext context = new SinkContext(eventLoop, new BrokerProduceClient(eventLoop), new BrokerTransactionClient(eventLoop),
-                    reader, origin.createFeed(eventLoop), syncs.createRecorder(reader), membership, problems);
-            return new SinkTask(ManualMembership.SITE, context, new ObservableValue<>(TestConfigs.createThreeSites("")), catalog);
-        }, eventLoop).join();
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            LogReader reader = new BrokerLogReader(eventLoop, Duration.ofMillis(10));
+                            SinkContext context = new SinkContext(
+                                    eventLoop,
+                                    new BrokerProduceClient(eventLoop),
+                                    new BrokerTransactionClient(eventLoop),
+                                    reader,
+                                    origin.createFeed(eventLoop),
+                                    syncs.createRecorder(reader),
+                                    membership,
+                                    problems);
+                            return new SinkTask(
+                                    ManualMembership.SITE,
+                                    context,
+                                    new ObservableValue<>(TestConfigs.createThreeSites("")),
+                                    catalog);
+                        },
+                        eventLoop)
+                .join();
     }
 
     private void assertCopyEqualsOrigin(String isolationLevel) {
         Map<String, Object> properties = new HashMap<>(kafka.getClientProperties());
-        properties.putAll(Map.of("isolation.level", isolationLevel, "auto.offset.reset", "earliest", "fetch.max.wait.ms", "10"));
-        try (KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+        properties.putAll(
+                Map.of("isolation.level", isolationLevel, "auto.offset.reset", "earliest", "fetch.max.wait.ms", "10"));
+        try (KafkaConsumer<byte[], byte[]> consumer =
+                new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             for (int index = 0; index < PARTITION_COUNT; index++) {
                 TopicPartition partition = new TopicPartition(copy, index);
                 List<OriginRecord> expected = origin.getRecords(index);
                 List<ConsumerRecord<byte[], byte[]>> actual = new ArrayList<>();
                 consumer.assign(List.of(partition));
-                await().atMost(TIMEOUT).pollInSameThread().pollInterval(Duration.ofMillis(1)).until(() -> {
-                    actual.addAll(consumer.poll(Duration.ofMillis(20)).records(partition));
-                    return actual.size() >= expected.size() && consumer.currentLag(partition).orElse(1) == 0;
-                });
+                await().atMost(TIMEOUT)
+                        .pollInSameThread()
+                        .pollInterval(Duration.ofMillis(1))
+                        .until(() -> {
+                            actual.addAll(consumer.poll(Duration.ofMillis(20)).records(partition));
+                            return actual.size() >= expected.size()
+                                    && consumer.currentLag(partition).orElse(1) == 0;
+                        });
                 assertThat(actual).zipSatisfy(expected, this::assertSameRecord);
             }
         }
@@ -155,10 +194,13 @@ class SinkIT {
 
     private void assertSameRecord(ConsumerRecord<byte[], byte[]> actual, OriginRecord expected) {
         List<Header> headers = new ArrayList<>(List.of(expected.headers()));
-        headers.add(new RecordHeader(OriginHeader.KEY, new OriginHeader(origin.getTopicId(), expected.leaderEpoch(), expected.offset()).encode()));
+        headers.add(new RecordHeader(
+                OriginHeader.KEY,
+                new OriginHeader(origin.getTopicId(), expected.leaderEpoch(), expected.offset()).encode()));
         assertThat(actual.headers()).containsExactlyElementsOf(headers);
         assertThat(actual.timestamp()).isEqualTo(expected.timestamp());
         assertThat(actual.key() == null ? null : ByteBuffer.wrap(actual.key())).isEqualTo(expected.key());
-        assertThat(actual.value() == null ? null : ByteBuffer.wrap(actual.value())).isEqualTo(expected.value());
+        assertThat(actual.value() == null ? null : ByteBuffer.wrap(actual.value()))
+                .isEqualTo(expected.value());
     }
 }

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -37,7 +37,11 @@ final class SinkSimulation {
         fixture.cluster.setProducerExpiration(chooseFrom(List.of(Duration.ofSeconds(40), Duration.ofDays(1))));
         fixture.cluster.getCoordinator().setMarkerLossProbability(chooseFrom(List.of(0.0, 0.2)));
         if (random.nextInt(5) == 0) {
-            fixture.cluster.getCoordinator().setNextEpoch(new ShardId(InMemoryOrigin.SITE, 0).getTransactionalId(), MarkerWriter.FIRST_RESERVED_EPOCH - random.nextInt(4));
+            fixture.cluster
+                    .getCoordinator()
+                    .setNextEpoch(
+                            new ShardId(InMemoryOrigin.SITE, 0).getTransactionalId(),
+                            MarkerWriter.FIRST_RESERVED_EPOCH - random.nextInt(4));
         }
         customizer.accept(fixture);
         workers.addAll(List.of(fixture.startOwner(), fixture.startWorker(), fixture.startWorker()));
@@ -59,6 +63,7 @@ final class SinkSimulation {
         fixture.cluster.setFaultProbability(0);
         fixture.cluster.getCoordinator().setMarkerLossProbability(0);
         fixture.advanceMillis(45_000);
+        IntStream.range(0, PARTITION_COUNT).forEach(this::assertCopyIsPrefix);
         fixture.assertCopiesComplete();
         assertThat(fixture.origin.getOutstandingCredit()).isZero();
         assertThat(fixture.problems.getProblems())
@@ -83,8 +88,8 @@ final class SinkSimulation {
             case 0, 1, 2 -> assignShard(random.nextInt(SHARD_COUNT));
             case 3 -> {
                 worker.process().kill();
-// This only removes the process from the origin and the problem registry, which all workers share here.
-worker.task().close();
+                // This only removes the process from the origin and the problem registry, which all workers share here.
+                worker.task().close();
                 workers.set(workers.indexOf(worker), fixture.startWorker());
                 reassignShardsOf(worker);
             }
@@ -127,19 +132,22 @@ worker.task().close();
             if (index >= expected.size()
                     || copied.get(index).offset() != expected.get(index).offset()) {
                 throw new AssertionError("Partition %d is not a prefix of its origin at index %d: %s"
-                        .formatted(
-                                partition,
-                                index,
-                                describeLog(partition)));
+                        .formatted(partition, index, describeLog(partition)));
             }
         }
     }
 
     /** Lists each batch as producer ID, epoch and origin offsets; a marker has no offsets. */
-private String describeLog(int partition) { return fixture.getLog(partition).getBatches(0, Integer.MAX_VALUE).stream()
- .map(batch -> batch.producerId() + "/" + batch.producerEpoch() + batch.readRecords().stream().map(record -> SinkFixture.decodeHeader(record).offset()).toList()).collect(Collectors.joining(" ")); }
+    private String describeLog(int partition) {
+        return fixture.getLog(partition).getBatches(0, Integer.MAX_VALUE).stream()
+                .map(batch -> batch.producerId() + "/" + batch.producerEpoch()
+                        + batch.readRecords().stream()
+                                .map(record -> SinkFixture.decodeHeader(record).offset())
+                                .toList())
+                .collect(Collectors.joining(" "));
+    }
 
-private void scheduleWithin(int maxDelayMs, Runnable task) {
+    private void scheduleWithin(int maxDelayMs, Runnable task) {
         fixture.simulation.schedule(Duration.ofMillis(random.nextInt(maxDelayMs)), task);
     }
 

@@ -1,31 +1,31 @@
 package io.sitemirror.worker.sink;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import org.apache.kafka.common.header.Header;
-import java.util.stream.IntStream;
-import org.apache.kafka.common.errors.InvalidProducerEpochException;
-import org.apache.kafka.common.errors.KafkaStorageException;
-import java.util.List;
-import io.sitemirror.worker.kafka.fetch.LogBatch;
-import io.sitemirror.worker.kafka.fetch.LogRecord;
-import io.sitemirror.client.OriginHeader;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sitemirror.worker.status.Problem;
-import io.sitemirror.worker.kafka.produce.ProduceBatch;
-import io.sitemirror.worker.kafka.ProducerIdentity;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import io.sitemirror.worker.testing.TestConfigs;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.TopicIdPartition;
-import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
+import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
+import io.sitemirror.worker.testing.TestConfigs;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SinkTaskTest {
     private final SinkFixture fixture = new SinkFixture(new Random(1), 2, 1);
@@ -38,10 +38,15 @@ class SinkTaskTest {
 
         copyRecords(50);
 
-        assertThat(getDataBatches()).as("the first block, and the seven that arrived during its append").hasSize(2);
-        assertThat(fixture.syncs.getAppends(new TopicIdPartition(fixture.getLog(0).getTopicId(), 0, SinkFixture.COPY)))
+        assertThat(getDataBatches())
+                .as("the first block, and the seven that arrived during its append")
+                .hasSize(2);
+        assertThat(fixture.syncs.getAppends(
+                        new TopicIdPartition(fixture.getLog(0).getTopicId(), 0, SinkFixture.COPY)))
                 .isEqualTo(fixture.getLog(0).getRecordHistory().stream()
-                        .collect(Collectors.toMap(LogRecord::offset, record -> SinkFixture.decodeHeader(record).offset())));
+                        .collect(Collectors.toMap(
+                                LogRecord::offset,
+                                record -> SinkFixture.decodeHeader(record).offset())));
     }
 
     @Test
@@ -77,7 +82,9 @@ class SinkTaskTest {
         copyRecords(2);
 
         assertThat(origin.getSubscribeCount()).isEqualTo(3);
-        assertThat(fixture.getLog(0).getBatches(0, 100)).filteredOn(LogBatch::isMarker).hasSize(1);
+        assertThat(fixture.getLog(0).getBatches(0, 100))
+                .filteredOn(LogBatch::isMarker)
+                .hasSize(1);
     }
 
     @Test
@@ -122,7 +129,9 @@ class SinkTaskTest {
 
         expected.addAll(fixture.getExpectedHeaders(0));
         assertThat(fixture.getCopiedHeaders(0)).isEqualTo(expected);
-        assertThat(fixture.problems.getProblems()).extracting(Problem::kind).containsOnly(PartitionProblems.ORIGIN_RECREATED);
+        assertThat(fixture.problems.getProblems())
+                .extracting(Problem::kind)
+                .containsOnly(PartitionProblems.ORIGIN_RECREATED);
     }
 
     @Test
@@ -164,13 +173,16 @@ class SinkTaskTest {
     void skipsNothingIfTruncatedLogAcceptsLaterBatch() {
         fixture.startOwner();
         copyRecords(3);
-        fixture.cluster.freezeLeaderEpochs(); fixture.getLog(0).truncate(0);
+        fixture.cluster.freezeLeaderEpochs();
+        fixture.getLog(0).truncate(0);
 
         fixture.appendToAllPartitions(1);
         fixture.advanceMillis(2_000);
 
         assertThat(fixture.getCopiedHeaders(0)).extracting(OriginHeader::offset).containsExactly(3L, 0L, 1L, 2L, 3L);
-        assertThat(fixture.problems.getProblems()).extracting(Problem::kind).contains(PartitionProblems.DUPLICATE_RECORDS);
+        assertThat(fixture.problems.getProblems())
+                .extracting(Problem::kind)
+                .contains(PartitionProblems.DUPLICATE_RECORDS);
     }
 
     @Test
@@ -181,7 +193,8 @@ class SinkTaskTest {
         fixture.simulation.scheduleRepeatedly(Duration.ofSeconds(1), fixture.cluster::expireProducers);
         fixture.advanceMillis(300_000);
 
-        assertThatThrownBy(() -> fixture.getLog(0).appendBatch(zombieBatch)).isInstanceOf(InvalidProducerEpochException.class);
+        assertThatThrownBy(() -> fixture.getLog(0).appendBatch(zombieBatch))
+                .isInstanceOf(InvalidProducerEpochException.class);
         copyRecords(1);
     }
 
@@ -235,7 +248,8 @@ class SinkTaskTest {
         fixture.publishCatalog(2, 10_000_000);
         fixture.startOwner();
         fixture.getLog(0).setAppendError(new KafkaStorageException("The disk is full."));
-        IntStream.range(0, 3).forEach(index -> origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), 6_000_000));
+        IntStream.range(0, 3)
+                .forEach(index -> origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), 6_000_000));
         fixture.advanceMillis(100);
         fixture.getLog(0).setHealth(Health.LEADERLESS);
 
@@ -273,7 +287,8 @@ class SinkTaskTest {
         LogBatch batch = getDataBatches().get(0);
         fixture.startOwner();
         fixture.advanceMillis(200);
-        ProduceBatch.Builder builder = new ProduceBatch.Builder(new ProducerIdentity("", batch.producerId(), batch.producerEpoch()), 1, "none", 100);
+        ProduceBatch.Builder builder = new ProduceBatch.Builder(
+                new ProducerIdentity("", batch.producerId(), batch.producerEpoch()), 1, "none", 100);
         builder.addRecord(1, null, null, new Header[0]);
         return builder.build();
     }
@@ -290,14 +305,17 @@ class SinkTaskTest {
     }
 
     private List<LogBatch> getDataBatches() {
-        return fixture.getLog(0).getBatches(0, 100).stream().filter(batch -> !batch.isMarker()).toList();
+        return fixture.getLog(0).getBatches(0, 100).stream()
+                .filter(batch -> !batch.isMarker())
+                .toList();
     }
 
     private void assertOnlyFirstPartitionBlocked(String... expectedCause) {
         fixture.appendToAllPartitions(3);
         fixture.advanceMillis(8_000);
         fixture.assertCopyComplete(1);
-        assertThat(fixture.getCopiedHeaders(0)).hasSizeLessThan(origin.getRecords(0).size());
+        assertThat(fixture.getCopiedHeaders(0))
+                .hasSizeLessThan(origin.getRecords(0).size());
         assertOnlyProblem(PartitionProblems.BLOCKED, expectedCause);
     }
 

@@ -28,7 +28,8 @@ public final class SimulatedCluster {
     private final ManualScheduler simulation;
     private final Random random;
     private Duration producerExpiration = Duration.ofDays(1);
-    private double faultProbability; private boolean leaderEpochsFrozen;
+    private double faultProbability;
+    private boolean leaderEpochsFrozen;
 
     public SimulatedCluster(ManualScheduler simulation, Random random) {
         this.simulation = simulation;
@@ -72,11 +73,15 @@ public final class SimulatedCluster {
     }
 
     /** Makes produce clients keep the leader epochs that they last saw, as stale metadata does. */
-public void freezeLeaderEpochs() { leaderEpochsFrozen = true; }
+    public void freezeLeaderEpochs() {
+        leaderEpochsFrozen = true;
+    }
 
-boolean areLeaderEpochsFrozen() { return leaderEpochsFrozen; }
+    boolean areLeaderEpochsFrozen() {
+        return leaderEpochsFrozen;
+    }
 
-public Duration getProducerExpiration() {
+    public Duration getProducerExpiration() {
         return producerExpiration;
     }
 

@@ -25,8 +25,8 @@ final class SimulatedProduceClient implements ProduceClient {
 
     @Override
     public PartitionAppender createAppender(TopicIdPartition partition) {
-        return new PartitionAppender() { private int cachedEpoch = -1;
-
+        return new PartitionAppender() {
+            private int cachedEpoch = -1;
 
             @Override
             public TopicIdPartition getPartition() {
@@ -34,9 +34,14 @@ final class SimulatedProduceClient implements ProduceClient {
             }
 
             @Override
-            public int getLeaderEpoch() { if (!cluster.areLeaderEpochsFrozen()) { cachedEpoch = findCurrentEpoch(); } return cachedEpoch; }
+            public int getLeaderEpoch() {
+                if (!cluster.areLeaderEpochsFrozen()) {
+                    cachedEpoch = findCurrentEpoch();
+                }
+                return cachedEpoch;
+            }
 
-private int findCurrentEpoch() {
+            private int findCurrentEpoch() {
                 return findLog().map(SimulatedLog::getLeaderEpoch).orElse(-1);
             }
 

@@ -35,7 +35,7 @@ public final class SimulatedTransactionCoordinator {
     private final Map<String, Transaction> transactions = new HashMap<>();
     private final SimulatedCluster cluster;
     private long nextProducerId = 1_000;
-    
+
     private double markerLossProbability;
 
     SimulatedTransactionCoordinator(SimulatedCluster cluster) {
@@ -43,9 +43,11 @@ public final class SimulatedTransactionCoordinator {
     }
 
     /** Sets the next epoch of {@code transactionalId}, which brings epoch exhaustion within reach of a test. */
-public void setNextEpoch(String transactionalId, int epoch) { transactions.put(transactionalId, new Transaction(transactionalId, epoch)); }
+    public void setNextEpoch(String transactionalId, int epoch) {
+        transactions.put(transactionalId, new Transaction(transactionalId, epoch));
+    }
 
-/** Sets the probability that a partition is leaderless just when its marker is due. */
+    /** Sets the probability that a partition is leaderless just when its marker is due. */
     public void setMarkerLossProbability(double probability) {
         markerLossProbability = probability;
     }

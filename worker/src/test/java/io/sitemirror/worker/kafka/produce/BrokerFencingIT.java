@@ -1,39 +1,56 @@
 package io.sitemirror.worker.kafka.produce;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.AfterEach;
-import java.util.function.BooleanSupplier;
-import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
+import static org.awaitility.Awaitility.await;
+
 import io.sitemirror.worker.kafka.BrokerTransactionClient;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
+import io.sitemirror.worker.testing.EmbeddedKafka;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
-import static org.awaitility.Awaitility.await;
+import org.junit.jupiter.api.AfterEach;
+
 class BrokerFencingIT extends FencingContract {
     private final EmbeddedKafka kafka = EmbeddedKafka.getShared();
     private final KafkaEventLoop eventLoop = new KafkaClients(kafka.getClientProperties()).startEventLoop("fencing");
 
     @AfterEach
-    void closeEventLoop() { eventLoop.close(); }
+    void closeEventLoop() {
+        eventLoop.close();
+    }
 
     @Override
     Clients createPartition(String topic) throws Exception {
         try (Admin admin = kafka.createAdmin()) {
-            Uuid topicId = admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(Map.of("retention.ms", "-1")))).topicId(topic).get();
-            return CompletableFuture.supplyAsync(() -> new Clients(eventLoop, new TopicIdPartition(topicId, 0, topic), new BrokerProduceClient(eventLoop),
-                    new BrokerTransactionClient(eventLoop), new BrokerLogReader(eventLoop, Duration.ofMillis(10))), eventLoop).get();
+            Uuid topicId = admin.createTopics(
+                            List.of(new NewTopic(topic, 1, (short) 1).configs(Map.of("retention.ms", "-1"))))
+                    .topicId(topic)
+                    .get();
+            return CompletableFuture.supplyAsync(
+                            () -> new Clients(
+                                    eventLoop,
+                                    new TopicIdPartition(topicId, 0, topic),
+                                    new BrokerProduceClient(eventLoop),
+                                    new BrokerTransactionClient(eventLoop),
+                                    new BrokerLogReader(eventLoop, Duration.ofMillis(10))),
+                            eventLoop)
+                    .get();
         }
     }
 
     @Override
     void waitUntil(BooleanSupplier condition) {
-        await().atMost(Duration.ofMinutes(1)).pollInSameThread().pollInterval(Duration.ofMillis(5)).until(condition::getAsBoolean);
+        await().atMost(Duration.ofMinutes(1))
+                .pollInSameThread()
+                .pollInterval(Duration.ofMillis(5))
+                .until(condition::getAsBoolean);
     }
 }

@@ -1,30 +1,37 @@
 package io.sitemirror.worker.kafka.produce;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.TransactionClient;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
-import java.util.List;
-import io.sitemirror.worker.kafka.fetch.LogReader;
-import org.apache.kafka.common.errors.OutOfOrderSequenceException;
-import io.sitemirror.worker.kafka.ProducerIdentity;
-import io.sitemirror.worker.runtime.Scheduler;
-import org.junit.jupiter.api.Test;
 import org.apache.kafka.common.TopicIdPartition;
-import io.sitemirror.worker.kafka.TransactionClient;
 import org.apache.kafka.common.Uuid;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** The broker behavior that fencing relies on. A real and the simulated cluster must both show it. */
 abstract class FencingContract {
     private static final long EXPIRED_TIMESTAMP = 1_000;
 
     /** The clients of a cluster with one new partition. */
-    record Clients(Scheduler scheduler, TopicIdPartition partition, ProduceClient producer, TransactionClient transactions, LogReader reader) {}
+    record Clients(
+            Scheduler scheduler,
+            TopicIdPartition partition,
+            ProduceClient producer,
+            TransactionClient transactions,
+            LogReader reader) {}
 
     private final String name = "fencing-" + Uuid.randomUuid();
     private Clients clients;
@@ -36,7 +43,8 @@ abstract class FencingContract {
     @BeforeEach
     void createClients() throws Exception {
         clients = createPartition(name);
-        waitUntil(() -> this.<Boolean>call(result -> result.complete(clients.producer().createAppender(clients.partition()).findWriteError() == null)));
+        waitUntil(() -> this.<Boolean>call(result -> result.complete(
+                clients.producer().createAppender(clients.partition()).findWriteError() == null)));
     }
 
     @Test
@@ -88,7 +96,9 @@ abstract class FencingContract {
         assertThat(appendRecent(producer, Integer.MAX_VALUE)).isEqualTo(0L);
 
         assertThat(appendRecent(producer, 0)).isInstanceOf(OutOfOrderSequenceException.class);
-        assertThat(appendRecent(producer, createBatch(producer, Integer.MAX_VALUE, 0).getNextSequence())).isEqualTo(2L);
+        assertThat(appendRecent(
+                        producer, createBatch(producer, Integer.MAX_VALUE, 0).getNextSequence()))
+                .isEqualTo(2L);
     }
 
     private ProducerIdentity fencePartition(String transactionalId) {
@@ -98,20 +108,31 @@ abstract class FencingContract {
     }
 
     private ProducerIdentity initProducer(String transactionalId) {
-        return call(result -> clients.transactions().initProducer(transactionalId, Duration.ofMinutes(1), result::complete, result::completeExceptionally));
+        return call(result -> clients.transactions()
+                .initProducer(transactionalId, Duration.ofMinutes(1), result::complete, result::completeExceptionally));
     }
 
     private void commitMarker(ProducerIdentity producer) {
         long endOffset = getEndOffset();
-        call(result -> clients.transactions().addPartitions(producer, List.of(clients.partition().topicPartition()),
-                rejections -> clients.transactions().endTransaction(producer, true, () -> result.complete(true), result::completeExceptionally),
-                result::completeExceptionally));
+        call(result -> clients.transactions()
+                .addPartitions(
+                        producer,
+                        List.of(clients.partition().topicPartition()),
+                        rejections -> clients.transactions()
+                                .endTransaction(
+                                        producer, true, () -> result.complete(true), result::completeExceptionally),
+                        result::completeExceptionally));
         waitUntil(() -> getEndOffset() > endOffset);
     }
 
     private long getEndOffset() {
-        return this.<Long>call(result -> clients.reader().listOffset(clients.partition().topicPartition(), LogReader.LATEST_TIMESTAMP,
-                IsolationLevel.READ_COMMITTED, result::complete, error -> {}));
+        return this.<Long>call(result -> clients.reader()
+                .listOffset(
+                        clients.partition().topicPartition(),
+                        LogReader.LATEST_TIMESTAMP,
+                        IsolationLevel.READ_COMMITTED,
+                        result::complete,
+                        error -> {}));
     }
 
     private Object appendRecent(ProducerIdentity producer, int sequence) {
@@ -120,16 +141,24 @@ abstract class FencingContract {
 
     /** Appends two records, and returns their base offset or the rejection. */
     private Object append(ProducerIdentity producer, int sequence, long timestamp) {
-        return call(result -> clients.producer().createAppender(clients.partition()).append(createBatch(producer, sequence, timestamp), new AppendListener() {
-            @Override
-            public void onAppended(long baseOffset) { result.complete(baseOffset); }
+        return call(result -> clients.producer()
+                .createAppender(clients.partition())
+                .append(createBatch(producer, sequence, timestamp), new AppendListener() {
+                    @Override
+                    public void onAppended(long baseOffset) {
+                        result.complete(baseOffset);
+                    }
 
-            @Override
-            public void onRejected(KafkaException error) { result.complete(error); }
+                    @Override
+                    public void onRejected(KafkaException error) {
+                        result.complete(error);
+                    }
 
-            @Override
-            public void onOutcomeUnknown(KafkaException error) { result.completeExceptionally(error); }
-        }));
+                    @Override
+                    public void onOutcomeUnknown(KafkaException error) {
+                        result.completeExceptionally(error);
+                    }
+                }));
     }
 
     private static ProduceBatch createBatch(ProducerIdentity producer, int sequence, long timestamp) {
