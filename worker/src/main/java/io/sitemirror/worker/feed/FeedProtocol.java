@@ -37,11 +37,15 @@ public final class FeedProtocol {
     /** The stream ID that introduces an event instead of a block. */
     static final long EVENT_TAG = 0;
 
-    static final long TAG_END_OF_BLOCK = 0;
-    static final long TAG_LEADER_EPOCH = 1;
+    /** Ends a block whose last record is the last of the log. */
+    static final long TAG_END_OF_LOG = 0;
 
-    /** A record's tag is this value plus the number of offsets that it skips. */
-    static final long TAG_RECORD = 2;
+    static final long TAG_END_OF_BLOCK = 1;
+    static final long TAG_LEADER_EPOCH = 2;
+    static final long TAG_OFFSET_GAP = 3;
+
+    /** A record's tag is this value, plus twice its key's size code, plus 1 if it has headers. */
+    static final long TAG_RECORD = 4;
 
     // Credit estimates the target's heap: the bytes of keys, values and headers, plus these object sizes.
     static final int BLOCK_OVERHEAD = 160;

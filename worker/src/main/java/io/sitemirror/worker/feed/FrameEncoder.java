@@ -9,32 +9,34 @@ import java.nio.ByteBuffer;
 
 /** Cuts the payloads of one connection into frames, which share one zstd stream. */
 public final class FrameEncoder implements AutoCloseable {
-    /** The level that selects no compression. */
-    public static final int RAW_LEVEL = 0;
+    /** How much CPU a frame is worth; journal/frame-format.md has the measurements. */
+    public enum Compression {
+        NONE,
+        FAST,
+        STRONG
+    }
 
     private static final int HEADER_SIZE = 4;
 
     private final ZstdCompressCtx context = new ZstdCompressCtx();
-    private int streamLevel = RAW_LEVEL;
+    private Compression streamCompression = Compression.NONE;
 
     /**
      * Reads the next frame's bytes from {@code payload} and returns the frame.
      *
-     * @param level a zstd level or {@link #RAW_LEVEL}; a different zstd level than before starts a new zstd stream
+     * @param compression a change between {@code FAST} and {@code STRONG} starts a new zstd stream
      */
-    public ByteBuf encodeFrame(ByteBuf payload, int level) {
+    public ByteBuf encodeFrame(ByteBuf payload, Compression compression) {
         int size = Math.min(payload.readableBytes(), FeedProtocol.MAX_FRAME_SIZE);
         int flags = size < payload.readableBytes() ? FeedProtocol.FLAG_MORE_FRAMES : 0;
         ByteBuf rawFrame =
                 allocateFrame(flags | FeedProtocol.ENCODING_RAW, size, size).writeBytes(payload, size);
-        if (level == RAW_LEVEL) {
+        if (compression == Compression.NONE) {
             return rawFrame;
         }
         int encoding = FeedProtocol.ENCODING_ZSTD_CONTINUE;
-        if (level != streamLevel) {
-            context.reset();
-            context.setLevel(level);
-            streamLevel = level;
+        if (compression != streamCompression) {
+            startStream(compression);
             encoding = FeedProtocol.ENCODING_ZSTD_START;
         }
         ByteBuf frame = allocateFrame(flags | encoding, size, (int) Zstd.compressBound(size));
@@ -51,6 +53,17 @@ public final class FrameEncoder implements AutoCloseable {
     @Override
     public void close() {
         context.close();
+    }
+
+    private void startStream(Compression compression) {
+        streamCompression = compression;
+        context.reset();
+        if (compression == Compression.FAST) {
+            context.setLevel(1);
+        } else {
+            // With their default minimum match of 5, levels 2 to 9 can compress JSON events worse than level 1.
+            context.setLevel(8).setMinMatch(7).setHashLog(16).setSearchLog(3);
+        }
     }
 
     private static ByteBuf allocateFrame(int encodingAndFlags, int decodedSize, int capacity) {

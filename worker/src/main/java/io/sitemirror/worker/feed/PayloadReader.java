@@ -40,6 +40,7 @@ final class PayloadReader {
     private record DecodedHeader(String key, byte @Nullable [] value) implements Header {}
 
     private long previousTimestamp;
+    private long previousValueSizeCode;
     private int blockCredit;
 
     void readPayload(ByteBuffer payload, Handler handler) throws IOException {
@@ -63,31 +64,37 @@ final class PayloadReader {
         String codec =
                 FeedProtocol.CODECS.get((int) checkRange("codec", input.readUInt64(), FeedProtocol.CODECS.size() - 1));
         List<OriginRecord> records = new ArrayList<>(1);
-        for (long tag = input.readUInt64(); tag != FeedProtocol.TAG_END_OF_BLOCK; tag = input.readUInt64()) {
+        long tag = input.readUInt64();
+        while (tag != FeedProtocol.TAG_END_OF_LOG && tag != FeedProtocol.TAG_END_OF_BLOCK) {
             if (tag == FeedProtocol.TAG_LEADER_EPOCH) {
                 leaderEpoch = input.readSInt32();
+            } else if (tag == FeedProtocol.TAG_OFFSET_GAP) {
+                nextOffset = skipOffsets(nextOffset, input.readUInt64());
             } else {
-                long offset = skipOffsets(nextOffset, tag - FeedProtocol.TAG_RECORD);
-                records.add(readRecord(offset, leaderEpoch, input));
-                nextOffset = skipOffsets(offset, 1);
+                records.add(readRecord(tag - FeedProtocol.TAG_RECORD, nextOffset, leaderEpoch, input));
+                nextOffset = skipOffsets(nextOffset, 1);
             }
+            tag = input.readUInt64();
         }
-        nextOffset = skipOffsets(nextOffset, input.readUInt64());
-        LogPosition next = new LogPosition((int) (leaderEpoch + input.readSInt64()), nextOffset);
-        return new Block(streamId, start, codec, records, next, nextOffset + input.readSInt64(), blockCredit);
+        long endOffset = tag == FeedProtocol.TAG_END_OF_LOG ? nextOffset : skipOffsets(nextOffset, input.readUInt64());
+        return new Block(
+                streamId, start, codec, records, new LogPosition(leaderEpoch, nextOffset), endOffset, blockCredit);
     }
 
-    private OriginRecord readRecord(long offset, int leaderEpoch, CodedInputStream input) throws IOException {
+    private OriginRecord readRecord(long attributes, long offset, int leaderEpoch, CodedInputStream input)
+            throws IOException {
         chargeCredit(FeedProtocol.RECORD_OVERHEAD);
         previousTimestamp += input.readSInt64();
-        byte[] key = readNullableBytes(input);
-        byte[] value = readNullableBytes(input);
-        long headerCount = checkRange("header count", input.readUInt64(), Integer.MAX_VALUE);
+        previousValueSizeCode += input.readSInt64();
+        byte[] key = readNullableBytes(attributes >>> 1, input);
+        byte[] value = readNullableBytes(previousValueSizeCode, input);
+        long headerCount =
+                (attributes & 1) == 0 ? 0 : checkRange("header count", input.readUInt64(), Integer.MAX_VALUE);
         chargeCredit(headerCount * FeedProtocol.HEADER_OVERHEAD);
         Header[] headers = headerCount == 0 ? NO_HEADERS : new Header[(int) headerCount];
         for (int index = 0; index < headers.length; index++) {
             String headerKey = new String(input.readRawBytes(chargeCredit(input.readUInt64())), UTF_8);
-            headers[index] = new DecodedHeader(headerKey, readNullableBytes(input));
+            headers[index] = new DecodedHeader(headerKey, readNullableBytes(input.readUInt64(), input));
         }
         return new OriginRecord(
                 offset,
@@ -98,9 +105,8 @@ final class PayloadReader {
                 headers);
     }
 
-    private byte @Nullable [] readNullableBytes(CodedInputStream input) throws IOException {
-        long sizePlusOne = input.readUInt64();
-        return sizePlusOne == 0 ? null : input.readRawBytes(chargeCredit(sizePlusOne - 1));
+    private byte @Nullable [] readNullableBytes(long sizeCode, CodedInputStream input) throws IOException {
+        return sizeCode == 0 ? null : input.readRawBytes(chargeCredit(sizeCode - 1));
     }
 
     /** Adds {@code size} to the block's credit and returns it. */

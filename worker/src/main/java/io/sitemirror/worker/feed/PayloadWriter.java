@@ -9,6 +9,7 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.proto.FeedEvent;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class PayloadWriter {
     private ByteBuf buffer = Unpooled.buffer();
     private long previousTimestamp;
+    private long previousValueSizeCode;
     private long nextOffset;
     private int leaderEpoch;
     private int blockCredit;
@@ -57,18 +59,23 @@ public final class PayloadWriter {
      * @throws RecordTooLargeException without writing anything, above {@link FeedProtocol#MAX_RECORD_CREDIT}
      */
     public void writeRecord(LogRecord record, int recordLeaderEpoch) {
+        if (record.offset() < nextOffset) {
+            throw new InvalidRecordException(
+                    "A record has offset " + record.offset() + ", expected at least " + nextOffset);
+        }
         int recordStart = buffer.writerIndex();
         long credit = (long) FeedProtocol.RECORD_OVERHEAD + getSize(record.key()) + getSize(record.value());
         checkRecordCredit(record, credit, recordStart);
-        if (recordLeaderEpoch != leaderEpoch) {
-            writeUnsigned(FeedProtocol.TAG_LEADER_EPOCH);
-            writeSigned(recordLeaderEpoch);
-        }
-        writeUnsigned(FeedProtocol.TAG_RECORD + record.offset() - nextOffset);
+        writePositionChange(recordLeaderEpoch, record.offset());
+        boolean hasHeaders = record.headers().length > 0;
+        writeUnsigned(FeedProtocol.TAG_RECORD + 2 * getSizeCode(record.key()) + (hasHeaders ? 1 : 0));
         writeSigned(record.timestamp() - previousTimestamp);
-        writeNullableBytes(record.key());
-        writeNullableBytes(record.value());
-        writeUnsigned(record.headers().length);
+        writeSigned(getSizeCode(record.value()) - previousValueSizeCode);
+        writeBytes(record.key());
+        writeBytes(record.value());
+        if (hasHeaders) {
+            writeUnsigned(record.headers().length);
+        }
         for (Header header : record.headers()) {
             byte[] key = header.key().getBytes(UTF_8);
             ByteBuffer value = header.value() == null ? null : ByteBuffer.wrap(header.value());
@@ -76,10 +83,12 @@ public final class PayloadWriter {
             checkRecordCredit(record, credit, recordStart);
             writeUnsigned(key.length);
             buffer.writeBytes(key);
-            writeNullableBytes(value);
+            writeUnsigned(getSizeCode(value));
+            writeBytes(value);
         }
         leaderEpoch = recordLeaderEpoch;
         previousTimestamp = record.timestamp();
+        previousValueSizeCode = getSizeCode(record.value());
         nextOffset = record.offset() + 1;
         blockCredit += (int) credit;
     }
@@ -91,15 +100,23 @@ public final class PayloadWriter {
 
     /** Ends the current block at {@code next} and returns its credit. */
     public int endBlock(LogPosition next, long endOffset) {
-        writeUnsigned(FeedProtocol.TAG_END_OF_BLOCK);
-        writeUnsigned(next.offset() - nextOffset);
-        writeSigned((long) next.leaderEpoch() - leaderEpoch);
-        writeSigned(endOffset - next.offset());
+        writePositionChange(next.leaderEpoch(), next.offset());
+        // A broker samples the last stable offset before it reads, so the records can extend beyond it.
+        if (endOffset <= next.offset()) {
+            writeUnsigned(FeedProtocol.TAG_END_OF_LOG);
+        } else {
+            writeUnsigned(FeedProtocol.TAG_END_OF_BLOCK);
+            writeUnsigned(endOffset - next.offset());
+        }
         return blockCredit;
     }
 
     private static int getSize(@Nullable ByteBuffer bytes) {
         return bytes == null ? 0 : bytes.remaining();
+    }
+
+    private static long getSizeCode(@Nullable ByteBuffer bytes) {
+        return bytes == null ? 0 : bytes.remaining() + 1L;
     }
 
     private void checkRecordCredit(LogRecord record, long credit, int recordStart) {
@@ -110,11 +127,19 @@ public final class PayloadWriter {
         }
     }
 
-    private void writeNullableBytes(@Nullable ByteBuffer bytes) {
-        if (bytes == null) {
-            writeUnsigned(0);
-        } else {
-            writeUnsigned(bytes.remaining() + 1L);
+    private void writePositionChange(int newLeaderEpoch, long offset) {
+        if (newLeaderEpoch != leaderEpoch) {
+            writeUnsigned(FeedProtocol.TAG_LEADER_EPOCH);
+            writeSigned(newLeaderEpoch);
+        }
+        if (offset != nextOffset) {
+            writeUnsigned(FeedProtocol.TAG_OFFSET_GAP);
+            writeUnsigned(offset - nextOffset);
+        }
+    }
+
+    private void writeBytes(@Nullable ByteBuffer bytes) {
+        if (bytes != null) {
             buffer.writeBytes(bytes.duplicate());
         }
     }

@@ -1,6 +1,6 @@
 package io.sitemirror.worker.source;
 
-import io.sitemirror.worker.feed.FrameEncoder;
+import io.sitemirror.worker.feed.FrameEncoder.Compression;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,17 +8,16 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Selects the zstd level of each payload of one connection; journal/frame-format.md has the measurements.
+ * Selects the compression of each payload of one connection; journal/frame-format.md has the measurements.
  *
- * <p>While the sender mostly waits for the link, the level rises and everything is compressed. Otherwise CPU is the
- * limit: the level falls, and the topics of a payload that did not shrink may send a multiple of its size uncompressed
- * before they are sampled again.
+ * <p>Time in which the sender waits for the link is spare, and the same amount may be spent on strong compression. The
+ * sender thus never becomes the limit. The topics of a payload that did not shrink may send a multiple of its size
+ * uncompressed before they are sampled again, unless there is spare time.
  */
 final class CompressionPolicy {
-    private static final List<Integer> LEVELS = List.of(1, 3, 6, 9);
-    private static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(500);
-    private static final double RAISE_ABOVE_BLOCKED_FRACTION = 0.6;
-    private static final double LOWER_BELOW_BLOCKED_FRACTION = 0.15;
+    /** Strong compression starts with this much spare time and ends with none, because each change resets zstd. */
+    private static final long MAX_SPARE_NANOS = Duration.ofMillis(100).toNanos();
+
     private static final double INCOMPRESSIBLE_SIZE_RATIO = 0.9;
     private static final double RAW_PAYLOAD_FRACTION = 0.9;
     private static final int RAW_BYTES_PER_SAMPLED_BYTE = 32;
@@ -34,34 +33,25 @@ final class CompressionPolicy {
     private final List<TopicState> payloadTopics = new ArrayList<>();
     private long payloadBytes;
     private long encodedBytes;
-    private boolean payloadRaw;
-    private int levelIndex;
+    private Compression payloadCompression = Compression.FAST;
     private boolean linkLimited;
-    private boolean linkBlocked;
-    private long lastChangeNanos;
-    private long intervalStartNanos;
-    private long blockedNanos;
+    private long spareNanos;
 
-    CompressionPolicy(long nowNanos) {
-        intervalStartNanos = nowNanos;
+    /** Records that the sender had output that the link did not accept. */
+    void addBlockedTime(long nanos) {
+        spareNanos = Math.min(spareNanos + nanos, MAX_SPARE_NANOS);
+        linkLimited |= spareNanos == MAX_SPARE_NANOS;
     }
 
-    /** Records whether the sender has output that the link does not accept, from {@code nowNanos} on. */
-    void setLinkBlocked(boolean blocked, long nowNanos) {
-        blockedNanos += linkBlocked ? nowNanos - lastChangeNanos : 0;
-        linkBlocked = blocked;
-        lastChangeNanos = nowNanos;
-        if (nowNanos - intervalStartNanos >= ADJUSTMENT_INTERVAL.toNanos()) {
-            adjustLevel((double) blockedNanos / (nowNanos - intervalStartNanos));
-            intervalStartNanos = nowNanos;
-            blockedNanos = 0;
-        }
+    void addEncodingTime(long nanos) {
+        spareNanos = Math.max(spareNanos - nanos, 0);
+        linkLimited &= spareNanos > 0;
     }
 
     /** Evaluates the previous payload, whose frames have all been encoded. */
     void beginPayload() {
         for (TopicState topic : payloadTopics) {
-            if (payloadRaw) {
+            if (payloadCompression == Compression.NONE) {
                 topic.rawAllowanceBytes -= topic.payloadBytes;
             } else if (payloadBytes >= MIN_SAMPLE_SIZE && encodedBytes > INCOMPRESSIBLE_SIZE_RATIO * payloadBytes) {
                 topic.rawAllowanceBytes =
@@ -86,26 +76,24 @@ final class CompressionPolicy {
         payloadBytes += size;
     }
 
-    /** Returns the level for the blocks added since {@link #beginPayload}. */
-    int selectLevel() {
+    /** Selects the compression for the blocks added since {@link #beginPayload}. */
+    void endPayload() {
         long incompressibleBytes = 0;
         for (TopicState topic : payloadTopics) {
             incompressibleBytes += topic.rawAllowanceBytes >= topic.payloadBytes ? topic.payloadBytes : 0;
         }
-        payloadRaw = !linkLimited && incompressibleBytes > RAW_PAYLOAD_FRACTION * payloadBytes;
-        return payloadRaw ? FrameEncoder.RAW_LEVEL : LEVELS.get(levelIndex);
+        if (incompressibleBytes > RAW_PAYLOAD_FRACTION * payloadBytes) {
+            payloadCompression = linkLimited ? Compression.FAST : Compression.NONE;
+        } else {
+            payloadCompression = linkLimited ? Compression.STRONG : Compression.FAST;
+        }
+    }
+
+    Compression getPayloadCompression() {
+        return payloadCompression;
     }
 
     void addEncodedBytes(int size) {
         encodedBytes += size;
-    }
-
-    private void adjustLevel(double blockedFraction) {
-        linkLimited = blockedFraction >= LOWER_BELOW_BLOCKED_FRACTION;
-        if (blockedFraction > RAISE_ABOVE_BLOCKED_FRACTION) {
-            levelIndex = Math.min(levelIndex + 1, LEVELS.size() - 1);
-        } else if (!linkLimited) {
-            levelIndex = Math.max(levelIndex - 1, 0);
-        }
     }
 }

@@ -28,10 +28,12 @@ final class FrameSender {
     private final Scheduler scheduler;
     private final Connection connection;
     private final Supplier<FeedEvent> heartbeatFactory;
-    private final CompressionPolicy compression;
+    private final CompressionPolicy compression = new CompressionPolicy();
     private @Nullable Cancellable sendTimer;
     private boolean heartbeatDue;
-    private int payloadLevel;
+    private boolean linkBlocked;
+    private long sliceEndNanos;
+
     private long windowBytes;
     private long sentCredit;
     private long releasedCredit;
@@ -40,7 +42,6 @@ final class FrameSender {
         this.scheduler = scheduler;
         this.connection = connection;
         this.heartbeatFactory = heartbeatFactory;
-        compression = new CompressionPolicy(scheduler.getNanoTime());
     }
 
     /** Returns the unused part of the window, which is negative after a block larger than that part. */
@@ -99,25 +100,30 @@ final class FrameSender {
     }
 
     private void sendFrames() {
-        long nowNanos = scheduler.getNanoTime();
-        long deadlineNanos = nowNanos + TIME_SLICE.toNanos();
-        compression.setLinkBlocked(false, nowNanos);
+        long startNanos = scheduler.getNanoTime();
+        long deadlineNanos = startNanos + TIME_SLICE.toNanos();
+        if (linkBlocked) {
+            compression.addBlockedTime(startNanos - sliceEndNanos);
+        }
+        long nowNanos = startNanos;
         for (int frameCount = 0;
                 frameCount < MAX_FRAMES_PER_SLICE && nowNanos < deadlineNanos && hasOutput() && connection.isWritable();
                 frameCount++) {
             if (!writer.getPayload().isReadable()) {
                 writePayload();
             }
-            ByteBuf frame = encoder.encodeFrame(writer.getPayload(), payloadLevel);
+            ByteBuf frame = encoder.encodeFrame(writer.getPayload(), compression.getPayloadCompression());
             compression.addEncodedBytes(frame.readableBytes());
             connection.send(frame);
             nowNanos = scheduler.getNanoTime();
         }
         sendTimer = null;
-        if (connection.isWritable()) {
+        sliceEndNanos = nowNanos;
+        compression.addEncodingTime(nowNanos - startNanos);
+        boolean writable = connection.isWritable();
+        linkBlocked = !writable && hasOutput();
+        if (writable) {
             scheduleSend();
-        } else {
-            compression.setLinkBlocked(hasOutput(), nowNanos);
         }
     }
 
@@ -135,6 +141,6 @@ final class FrameSender {
             heartbeatDue = false;
             writer.writeEvent(heartbeatFactory.get());
         }
-        payloadLevel = compression.selectLevel();
+        compression.endPayload();
     }
 }

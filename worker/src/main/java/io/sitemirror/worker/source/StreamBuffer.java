@@ -127,8 +127,7 @@ final class StreamBuffer {
             clear();
             onInvalidBatch.accept(failure);
         }
-        // A broker samples the last stable offset before it reads, so the records can extend beyond it.
-        return writer.endBlock(sentPosition, Math.max(endOffset, sentPosition.offset()));
+        return writer.endBlock(sentPosition, endOffset);
     }
 
     private String findCodec(List<LogBatch> batches) {

@@ -7,6 +7,7 @@ import com.github.luben.zstd.Zstd;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sitemirror.worker.feed.FrameEncoder.Compression;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.proto.FeedEvent;
@@ -25,8 +26,6 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
 class WireFormatTest {
-    private static final int[] LEVELS = {FrameEncoder.RAW_LEVEL, FrameEncoder.RAW_LEVEL, 1, 1, 3};
-
     @Property(tries = 200)
     void decodesWhatWasEncoded(@ForAll long seed) throws IOException {
         List<Object> expected = new ArrayList<>();
@@ -55,8 +54,7 @@ class WireFormatTest {
 
     @Example
     void refusesOutputBeyondTheDeclaredSize() {
-        byte[] frame =
-                encodeFrames(Unpooled.wrappedBuffer(new byte[100_000]), 1).get(0);
+        byte[] frame = encodeFrames(Unpooled.wrappedBuffer(new byte[100_000])).get(0);
         Unpooled.wrappedBuffer(frame).setMedium(1, 100);
 
         assertRefused(List.of(frame), "100");
@@ -73,7 +71,7 @@ class WireFormatTest {
 
     @Example
     void refusesAPayloadThatNeverEnds() {
-        List<byte[]> frames = encodeFrames(Unpooled.wrappedBuffer(new byte[3 * FeedProtocol.MAX_FRAME_SIZE]), 1);
+        List<byte[]> frames = encodeFrames(Unpooled.wrappedBuffer(new byte[3 * FeedProtocol.MAX_FRAME_SIZE]));
         frames.remove(2);
         while (frames.size() < 100_000) {
             frames.add(frames.get(1));
@@ -84,9 +82,9 @@ class WireFormatTest {
 
     @Example
     void refusesAHeaderCountBeforeAllocating() {
-        byte[] payload = {1, 0, 0, 0, 2, 0, 0, 0, -1, -1, -1, -1, 7};
+        byte[] payload = {1, 0, 0, 0, 5, 0, 0, -1, -1, -1, -1, 7};
 
-        assertRefused(encodeFrames(Unpooled.wrappedBuffer(payload), 1), "field size");
+        assertRefused(encodeFrames(Unpooled.wrappedBuffer(payload)), "field size");
     }
 
     @Example
@@ -134,7 +132,11 @@ class WireFormatTest {
                         FeedEvent.newBuilder().setStreamId(random.nextLong()).build();
                 writer.writeEvent(event);
                 entries.add(event);
-                appendFrames(encoder, writer.getPayload(), LEVELS[random.nextInt(LEVELS.length)], frames);
+                appendFrames(
+                        encoder,
+                        writer.getPayload(),
+                        List.of(Compression.values()).get(random.nextInt(3)),
+                        frames);
             }
         }
         return frames;
@@ -192,17 +194,18 @@ class WireFormatTest {
         return fields;
     }
 
-    private static List<byte[]> encodeFrames(ByteBuf payload, int level) {
+    private static List<byte[]> encodeFrames(ByteBuf payload) {
         List<byte[]> frames = new ArrayList<>();
         try (FrameEncoder encoder = new FrameEncoder()) {
-            appendFrames(encoder, payload, level, frames);
+            appendFrames(encoder, payload, Compression.FAST, frames);
         }
         return frames;
     }
 
-    private static void appendFrames(FrameEncoder encoder, ByteBuf payload, int level, List<byte[]> frames) {
+    private static void appendFrames(
+            FrameEncoder encoder, ByteBuf payload, Compression compression, List<byte[]> frames) {
         while (payload.isReadable()) {
-            ByteBuf frame = encoder.encodeFrame(payload, level);
+            ByteBuf frame = encoder.encodeFrame(payload, compression);
             frames.add(ByteBufUtil.getBytes(frame));
             frame.release();
         }

@@ -1,0 +1,51 @@
+package io.sitemirror.worker.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.feed.FrameEncoder.Compression;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class CompressionPolicyTest {
+    private static final int SIZE = 100_000;
+    private static final long ONE_SECOND_NANOS = 1_000_000_000;
+
+    private final CompressionPolicy policy = new CompressionPolicy();
+
+    @Test
+    void onlySamplesATopicThatDoesNotShrink() {
+        List<Compression> selections =
+                Stream.generate(() -> sendPayload(SIZE, "images")).limit(99).toList();
+
+        assertThat(selections)
+                .filteredOn(selection -> selection != Compression.NONE)
+                .hasSize(3);
+    }
+
+    @Test
+    void compressesOtherTopicsAndMixedPayloads() {
+        sendPayload(SIZE, "images");
+
+        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST);
+        assertThat(sendPayload(SIZE + SIZE / 4, "images", "orders")).isEqualTo(Compression.FAST);
+        assertThat(sendPayload(SIZE, "images")).isEqualTo(Compression.NONE);
+    }
+
+    @Test
+    void spendsOnlyBlockedTimeOnStrongCompression() {
+        policy.addBlockedTime(ONE_SECOND_NANOS);
+        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.STRONG);
+
+        policy.addEncodingTime(ONE_SECOND_NANOS);
+        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST);
+    }
+
+    private Compression sendPayload(int encodedSize, String... topics) {
+        policy.beginPayload();
+        Stream.of(topics).forEach(topic -> policy.addBlock(topic, SIZE));
+        policy.endPayload();
+        policy.addEncodedBytes(encodedSize);
+        return policy.getPayloadCompression();
+    }
+}
