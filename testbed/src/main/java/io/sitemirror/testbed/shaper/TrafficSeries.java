@@ -1,10 +1,12 @@
 package io.sitemirror.testbed.shaper;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.Duration;
 import java.util.Arrays;
 
 /** Wire bytes in consecutive intervals of {@code intervalMillis}, the first of which begins at {@code startEpochMillis}. */
 public record TrafficSeries(long startEpochMillis, int intervalMillis, long[] wireBytes) {
+    @JsonIgnore
     public long getTotalBytes() {
         return Arrays.stream(wireBytes).sum();
     }

@@ -31,7 +31,9 @@ public final class ShaperBenchmark {
     }
 
     /** After 1.5 s, stalls the shaper for {@code stallMillis} and advances the sender's schedule by {@code burstMillis}. */
-    private static void measureTraffic(String label, LinkShape shape, double sendBitsPerSecond, long stallMillis, long burstMillis) throws IOException {
+    private static void measureTraffic(
+            String label, LinkShape shape, double sendBitsPerSecond, long stallMillis, long burstMillis)
+            throws IOException {
         try (ShaperFixture fixture = new ShaperFixture(shape)) {
             OutputStream output = fixture.connectToDiscardingServer(FROM_NORTH);
             fixture.submitTask(() -> {
@@ -49,7 +51,8 @@ public final class ShaperBenchmark {
                 LockSupport.parkNanos(startNanos + dueNanos - advanceNanos - System.nanoTime());
                 output.write(bytes);
             }
-            long peakBytes = fixture.shaper.getTrafficSeries(List.of(FROM_NORTH), 0).getPeakBytes(WINDOW);
+            long peakBytes =
+                    fixture.shaper.getTrafficSeries(List.of(FROM_NORTH), 0).getPeakBytes(WINDOW);
             System.out.printf("%-38s peak 1 s window %8.1f Mbit/s%n", label, peakBytes * 8 / 1e6);
         }
     }
@@ -66,7 +69,8 @@ public final class ShaperBenchmark {
                 errorMicros[index] = (System.nanoTime() - startNanos) / 1000 - roundTripMicros / 2;
             }
             Arrays.sort(errorMicros);
-            System.out.printf("one-way delay error at %d us round trip: median %d us, p99 %d us%n",
+            System.out.printf(
+                    "one-way delay error at %d us round trip: median %d us, p99 %d us%n",
                     roundTripMicros, errorMicros[sampleCount / 2], errorMicros[sampleCount * 99 / 100 - 1]);
         }
     }

@@ -18,7 +18,8 @@ final class ShaperFixture implements AutoCloseable {
     static final Flow FROM_NORTH = new Flow("north", "harbor");
     static final Flow FROM_EAST = new Flow("east", "harbor");
     static final int TIMEOUT_MILLIS = 60_000;
-    private static final InetAddress LOOPBACK = ShaperConfig.createLoopbackAddress(0).getAddress();
+    private static final InetAddress LOOPBACK =
+            ShaperConfig.createLoopbackAddress(0).getAddress();
 
     final Shaper shaper;
     final ServerSocket listener = new ServerSocket(0, 50, LOOPBACK);
@@ -28,11 +29,13 @@ final class ShaperFixture implements AutoCloseable {
 
     ShaperFixture(LinkShape shape) throws IOException {
         listener.setSoTimeout(TIMEOUT_MILLIS);
-        try (ServerSocket first = new ServerSocket(0, 1, LOOPBACK); ServerSocket second = new ServerSocket(0, 1, LOOPBACK)) {
+        try (ServerSocket first = new ServerSocket(0, 1, LOOPBACK);
+                ServerSocket second = new ServerSocket(0, 1, LOOPBACK)) {
             proxyPorts = Map.of(FROM_NORTH, first.getLocalPort(), FROM_EAST, second.getLocalPort());
         }
         List<ShaperConfig.Route> routes = new ArrayList<>();
-        proxyPorts.forEach((flow, port) -> routes.add(new ShaperConfig.Route("harbor", flow.from(), flow.to(), ShaperConfig.LOOPBACK, port, listener.getLocalPort())));
+        proxyPorts.forEach((flow, port) -> routes.add(new ShaperConfig.Route(
+                "harbor", flow.from(), flow.to(), ShaperConfig.LOOPBACK, port, listener.getLocalPort())));
         shaper = new Shaper(new ShaperConfig(0, Map.of("harbor", shape), routes));
     }
 

@@ -57,7 +57,8 @@ class ShaperTest {
         setShape(UNSHAPED.withRate(100_000_000).withCrossTraffic(60_000_000));
         long startNanos = System.nanoTime();
         transferAndVerify(List.of(FROM_NORTH, FROM_EAST), 1_500_000);
-        // 3 MB with headers take 621 ms at 40 Mbit/s; either flow alone, or both at 100 Mbit/s, would take half of that.
+        // 3 MB with headers take 621 ms at 40 Mbit/s; either flow alone, or both at 100 Mbit/s, would take half of
+        // that.
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(500));
     }
 
@@ -96,7 +97,9 @@ class ShaperTest {
 
         shaper.removeCuts("north", "outage");
         assertThat(server.getInputStream().read()).isEqualTo(1);
-        assertThat(newConnection).succeedsWithin(Duration.ofMinutes(1)).satisfies(socket -> assertThat(socket.getInputStream().read()).isEqualTo(2));
+        assertThat(newConnection)
+                .succeedsWithin(Duration.ofMinutes(1))
+                .satisfies(socket -> assertThat(socket.getInputStream().read()).isEqualTo(2));
     }
 
     @Test
@@ -133,7 +136,9 @@ class ShaperTest {
         });
         long wireBytes = waitForPayloadBytes(20_001).wireBytes();
         TrafficSeries series = await().atMost(Duration.ofMinutes(1))
-                .until(() -> shaper.getTrafficSeries(List.of(FROM_NORTH), 0), value -> value.getTotalBytes() == wireBytes);
+                .until(
+                        () -> shaper.getTrafficSeries(List.of(FROM_NORTH), 0),
+                        value -> value.getTotalBytes() == wireBytes);
         assertThat(series.getPeakBytes(Duration.ofMillis(100))).isLessThan(wireBytes / 4);
     }
 
@@ -155,7 +160,8 @@ class ShaperTest {
     }
 
     private ByteCounts waitForPayloadBytes(long expectedBytes) {
-        return await().atMost(Duration.ofMinutes(1)).until(() -> shaper.getByteCounts(FROM_NORTH), counts -> counts.payloadBytes() == expectedBytes);
+        return await().atMost(Duration.ofMinutes(1))
+                .until(() -> shaper.getByteCounts(FROM_NORTH), counts -> counts.payloadBytes() == expectedBytes);
     }
 
     private static void assertSilent(Socket socket) throws IOException {
