@@ -234,7 +234,9 @@ final class FencedLog implements AppendListener {
         if (pendingBatch == null) {
             end = result.end();
             listener.onIdle(end.offset(), end.leaderEpoch());
-        } else if (needsVerification()) { startScan(acknowledgedOffset, writer); } else if (acknowledgedOffset < 0 && !isBackfilling() && isRecent(pendingTimestamp)) {
+        } else if (needsVerification()) {
+            startScan(acknowledgedOffset, writer);
+        } else if (acknowledgedOffset < 0 && !isBackfilling() && isRecent(pendingTimestamp)) {
             scope.appender().append(pendingBatch, this);
         } else {
             scope.requestSuccessor("has a batch with an unknown outcome that the broker might not deduplicate");

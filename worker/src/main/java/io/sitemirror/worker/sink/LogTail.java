@@ -7,7 +7,6 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import java.util.HashSet;
 import java.util.Set;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** A summary of a copy from its last copied batch on, built by adding batches in log order. */
@@ -99,14 +98,8 @@ final class LogTail {
     }
 
     private static @Nullable OriginPosition findNextPosition(LogRecord record) {
-        Header[] headers = record.headers();
-        Header last = headers.length == 0 ? null : headers[headers.length - 1];
-        try {
-            return last != null && last.key().equals(OriginHeader.KEY) && last.value() != null
-                    ? OriginHeader.decode(last.value()).getNextPosition()
-                    : null;
-        } catch (IllegalArgumentException e) {
-            return null;
-        }
+        return OriginHeader.find(record.headers())
+                .map(OriginHeader::getNextPosition)
+                .orElse(null);
     }
 }
