@@ -34,6 +34,12 @@ public final class FeedProtocol {
     static final int ENCODING_ZSTD_CONTINUE = 2;
     static final int FLAG_MORE_FRAMES = 0x80;
 
+    // Integers are base-32 digits in ASCII. Bytes outside the alphabet of text records would enlarge zstd's Huffman
+    // code.
+    static final int DIGIT_BITS = 5;
+    static final int DIGIT_CONTINUES = 1 << DIGIT_BITS;
+    static final int DIGIT_ZERO = '0';
+
     /** The stream ID that introduces an event instead of a block. */
     static final long EVENT_TAG = 0;
 

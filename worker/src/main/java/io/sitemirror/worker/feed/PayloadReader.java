@@ -46,9 +46,9 @@ final class PayloadReader {
     void readPayload(ByteBuffer payload, Handler handler) throws IOException {
         CodedInputStream input = CodedInputStream.newInstance(payload);
         while (!input.isAtEnd()) {
-            long streamId = input.readUInt64();
+            long streamId = readUnsigned(input);
             if (streamId == FeedProtocol.EVENT_TAG) {
-                int size = (int) checkRange("event size", input.readUInt64(), MAX_EVENT_SIZE);
+                int size = (int) checkRange("event size", readUnsigned(input), MAX_EVENT_SIZE);
                 handler.onEvent(FeedEvent.parseFrom(input.readRawBytes(size)));
             } else {
                 handler.onBlock(readBlock(streamId, input));
@@ -58,25 +58,25 @@ final class PayloadReader {
 
     private Block readBlock(long streamId, CodedInputStream input) throws IOException {
         blockCredit = FeedProtocol.BLOCK_OVERHEAD;
-        long nextOffset = skipOffsets(0, input.readUInt64());
-        int leaderEpoch = input.readSInt32();
+        long nextOffset = skipOffsets(0, readUnsigned(input));
+        int leaderEpoch = (int) readSigned(input);
         LogPosition start = new LogPosition(leaderEpoch, nextOffset);
         String codec =
-                FeedProtocol.CODECS.get((int) checkRange("codec", input.readUInt64(), FeedProtocol.CODECS.size() - 1));
+                FeedProtocol.CODECS.get((int) checkRange("codec", readUnsigned(input), FeedProtocol.CODECS.size() - 1));
         List<OriginRecord> records = new ArrayList<>(1);
-        long tag = input.readUInt64();
+        long tag = readUnsigned(input);
         while (tag != FeedProtocol.TAG_END_OF_LOG && tag != FeedProtocol.TAG_END_OF_BLOCK) {
             if (tag == FeedProtocol.TAG_LEADER_EPOCH) {
-                leaderEpoch = input.readSInt32();
+                leaderEpoch = (int) readSigned(input);
             } else if (tag == FeedProtocol.TAG_OFFSET_GAP) {
-                nextOffset = skipOffsets(nextOffset, input.readUInt64());
+                nextOffset = skipOffsets(nextOffset, readUnsigned(input));
             } else {
                 records.add(readRecord(tag - FeedProtocol.TAG_RECORD, nextOffset, leaderEpoch, input));
                 nextOffset = skipOffsets(nextOffset, 1);
             }
-            tag = input.readUInt64();
+            tag = readUnsigned(input);
         }
-        long endOffset = tag == FeedProtocol.TAG_END_OF_LOG ? nextOffset : skipOffsets(nextOffset, input.readUInt64());
+        long endOffset = tag == FeedProtocol.TAG_END_OF_LOG ? nextOffset : skipOffsets(nextOffset, readUnsigned(input));
         return new Block(
                 streamId, start, codec, records, new LogPosition(leaderEpoch, nextOffset), endOffset, blockCredit);
     }
@@ -84,17 +84,17 @@ final class PayloadReader {
     private OriginRecord readRecord(long attributes, long offset, int leaderEpoch, CodedInputStream input)
             throws IOException {
         chargeCredit(FeedProtocol.RECORD_OVERHEAD);
-        previousTimestamp += input.readSInt64();
-        previousValueSizeCode += input.readSInt64();
+        previousTimestamp += readSigned(input);
+        previousValueSizeCode += readSigned(input);
         byte[] key = readNullableBytes(attributes >>> 1, input);
         byte[] value = readNullableBytes(previousValueSizeCode, input);
         long headerCount =
-                (attributes & 1) == 0 ? 0 : checkRange("header count", input.readUInt64(), Integer.MAX_VALUE);
+                (attributes & 1) == 0 ? 0 : checkRange("header count", readUnsigned(input), Integer.MAX_VALUE);
         chargeCredit(headerCount * FeedProtocol.HEADER_OVERHEAD);
         Header[] headers = headerCount == 0 ? NO_HEADERS : new Header[(int) headerCount];
         for (int index = 0; index < headers.length; index++) {
-            String headerKey = new String(input.readRawBytes(chargeCredit(input.readUInt64())), UTF_8);
-            headers[index] = new DecodedHeader(headerKey, readNullableBytes(input.readUInt64(), input));
+            String headerKey = new String(input.readRawBytes(chargeCredit(readUnsigned(input))), UTF_8);
+            headers[index] = new DecodedHeader(headerKey, readNullableBytes(readUnsigned(input), input));
         }
         return new OriginRecord(
                 offset,
@@ -113,6 +113,25 @@ final class PayloadReader {
     private int chargeCredit(long size) throws ProtocolException {
         blockCredit += (int) checkRange("field size", size, FeedProtocol.MAX_PAYLOAD_SIZE - blockCredit);
         return (int) size;
+    }
+
+    private static long readSigned(CodedInputStream input) throws IOException {
+        return CodedInputStream.decodeZigZag64(readUnsigned(input));
+    }
+
+    private static long readUnsigned(CodedInputStream input) throws IOException {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += FeedProtocol.DIGIT_BITS) {
+            long digit = checkRange(
+                    "integer digit",
+                    input.readRawByte() - (long) FeedProtocol.DIGIT_ZERO,
+                    2 * FeedProtocol.DIGIT_CONTINUES - 1);
+            value |= (digit & (FeedProtocol.DIGIT_CONTINUES - 1)) << shift;
+            if (digit < FeedProtocol.DIGIT_CONTINUES) {
+                return value;
+            }
+        }
+        throw new ProtocolException("An integer has more than 64 bits");
     }
 
     private static long skipOffsets(long offset, long count) throws ProtocolException {

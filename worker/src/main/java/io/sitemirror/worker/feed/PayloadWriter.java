@@ -150,10 +150,10 @@ public final class PayloadWriter {
 
     private void writeUnsigned(long value) {
         long remainingBits = value;
-        while ((remainingBits & ~0x7FL) != 0) {
-            buffer.writeByte((int) remainingBits | 0x80);
-            remainingBits >>>= 7;
-        }
-        buffer.writeByte((int) remainingBits);
+        do {
+            int digit = (int) remainingBits & (FeedProtocol.DIGIT_CONTINUES - 1);
+            remainingBits >>>= FeedProtocol.DIGIT_BITS;
+            buffer.writeByte(FeedProtocol.DIGIT_ZERO + digit + (remainingBits == 0 ? 0 : FeedProtocol.DIGIT_CONTINUES));
+        } while (remainingBits != 0);
     }
 }
