@@ -20,6 +20,7 @@
     <module>client</module>
     <module>worker</module>
     <module>testbed</module>
+    <module>packaging</module>
   </modules>
 
   <properties>
