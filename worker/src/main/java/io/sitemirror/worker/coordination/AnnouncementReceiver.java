@@ -45,6 +45,10 @@ final class AnnouncementReceiver implements ConnectionHandler {
         return Optional.ofNullable(siteState);
     }
 
+    boolean isConnected() {
+        return connection.isOpen();
+    }
+
     /** Returns why there is no session, or null. */
     @Nullable
     Throwable getLastFailure() {
