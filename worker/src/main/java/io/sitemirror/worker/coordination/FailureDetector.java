@@ -105,7 +105,8 @@ final class FailureDetector {
         void onTick() {
             silentTicks++;
             // During a coordinator failover no worker reaches the coordinator, and none is isolated.
-            boolean isolated = member.isCoordinatorReachable() && receiver.isConnected()
+            boolean isolated = member.isCoordinatorReachable()
+                    && receiver.isConnected()
                     && !receiver.getAnnouncement().getCoordinatorReachable();
             isolatedTicks = isolated ? isolatedTicks + 1 : 0;
             String reason = getEvictionReason();

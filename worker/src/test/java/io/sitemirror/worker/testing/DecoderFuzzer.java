@@ -1,9 +1,11 @@
 package io.sitemirror.worker.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Random;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Feeds a decoder seeded mutations of a valid message. */
 public final class DecoderFuzzer {
     private static final int INPUT_COUNT = 10_000;
@@ -21,8 +23,11 @@ public final class DecoderFuzzer {
         Random random = new Random(validMessage.length);
         int refusedCount = 0;
         for (int inputIndex = 0; inputIndex < INPUT_COUNT; inputIndex++) {
-            byte[] input = Arrays.copyOf(validMessage, random.nextInt(8) == 0 ? 1 + random.nextInt(validMessage.length + 8) : validMessage.length);
-            random.ints(1 + random.nextInt(3), 0, input.length).forEach(index -> input[index] = (byte) random.nextInt());
+            byte[] input = Arrays.copyOf(
+                    validMessage,
+                    random.nextInt(8) == 0 ? 1 + random.nextInt(validMessage.length + 8) : validMessage.length);
+            random.ints(1 + random.nextInt(3), 0, input.length)
+                    .forEach(index -> input[index] = (byte) random.nextInt());
             try {
                 decoder.decode(input);
             } catch (IOException expected) {

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.topic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.Unpooled;
 import io.sitemirror.worker.proto.ExportUpdate;
 import io.sitemirror.worker.testing.DecoderFuzzer;
@@ -14,10 +16,12 @@ import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class TopicCodecTest {
-    private static final OriginTopic ORDERS = new OriginTopic("north", "orders", new Uuid(1, 2), 12, Map.of("max.message.bytes", "2147483647", "segment.bytes", "14"));
-    private static final AclBinding ACL = ReconcilerFixture.createAcl(ResourceType.TOPIC, "*", "app", AclPermissionType.ALLOW, AclOperation.ALL);
+    private static final OriginTopic ORDERS = new OriginTopic(
+            "north", "orders", new Uuid(1, 2), 12, Map.of("max.message.bytes", "2147483647", "segment.bytes", "14"));
+    private static final AclBinding ACL =
+            ReconcilerFixture.createAcl(ResourceType.TOPIC, "*", "app", AclPermissionType.ALLOW, AclOperation.ALL);
 
     @Test
     void catalogEntriesSurviveARoundTripAndMutation() throws IOException {
@@ -29,22 +33,32 @@ class TopicCodecTest {
                 CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true),
                 new CatalogEntry.ImportedAcl("north", ACL))) {
             assertThat(TopicCodec.decodeEntry(TopicCodec.encodeEntry(entry))).isEqualTo(entry);
-            DecoderFuzzer.fuzzDecoder(TopicCodec.encodeEntry(entry), input -> assertThat(TopicCodec.decodeEntry(input).getKey()).startsWith("v1/"));
+            DecoderFuzzer.fuzzDecoder(
+                    TopicCodec.encodeEntry(entry),
+                    input -> assertThat(TopicCodec.decodeEntry(input).getKey()).startsWith("v1/"));
         }
     }
 
     @Test
     void mutatedExportsYieldOnlyValidConfigsAndReadAcls() {
-        ExportUpdate.Builder update = ExportUpdate.newBuilder().addAddedAcls(TopicCodec.encodeAcl(ACL)).setComplete(true);
-        update.addChangedTopicsBuilder().putAllConfigs(ORDERS.configs()).putConfigs("min.insync.replicas", "1").addTopics(TopicCodec.encodeTopic(ORDERS));
+        ExportUpdate.Builder update = ExportUpdate.newBuilder()
+                .addAddedAcls(TopicCodec.encodeAcl(ACL))
+                .setComplete(true);
+        update.addChangedTopicsBuilder()
+                .putAllConfigs(ORDERS.configs())
+                .putConfigs("min.insync.replicas", "1")
+                .addTopics(TopicCodec.encodeTopic(ORDERS));
 
-        DecoderFuzzer.fuzzDecoder(update.build().toByteArray(),
-                input -> new ExportReceiver("north", TopicCodecTest::assertHarmless).onMessage(Unpooled.wrappedBuffer(input)));
+        DecoderFuzzer.fuzzDecoder(
+                update.build().toByteArray(),
+                input -> new ExportReceiver("north", TopicCodecTest::assertHarmless)
+                        .onMessage(Unpooled.wrappedBuffer(input)));
     }
 
     @Test
     void wildcardAclCoversOnlyTheCopiesOfItsOrigin() {
-        assertThat(AclMapping.mapToTarget("north", ACL)).extracting(AclBinding::pattern)
+        assertThat(AclMapping.mapToTarget("north", ACL))
+                .extracting(AclBinding::pattern)
                 .containsOnly(new ResourcePattern(ResourceType.TOPIC, "north.", PatternType.PREFIXED));
     }
 
@@ -55,7 +69,9 @@ class TopicCodecTest {
             assertThat(Integer.parseInt(configs.get("max.message.bytes"))).isPositive();
             assertThat(Integer.parseInt(configs.get("segment.bytes"))).isGreaterThanOrEqualTo(1 << 20);
         }
-        assertThat(exports.acls().stream().flatMap(acl -> AclMapping.mapToTarget("north", acl).stream()).map(acl -> acl.entry().operation()))
+        assertThat(exports.acls().stream()
+                        .flatMap(acl -> AclMapping.mapToTarget("north", acl).stream())
+                        .map(acl -> acl.entry().operation()))
                 .isSubsetOf(AclOperation.READ, AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS);
     }
 }
