@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.produce;
 
+import org.apache.kafka.common.record.internal.CompressionType;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.compress.Compression;
@@ -35,7 +36,7 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
     public static final class Builder {
         private final ProducerIdentity producer;
         private final int baseSequence;
-        private final MemoryRecordsBuilder records;
+        private final CompressionType codec; private final MemoryRecordsBuilder records;
 
         /**
          * Starts a batch.
@@ -46,10 +47,10 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
         public Builder(ProducerIdentity producer, int baseSequence, String codec, int expectedSize) {
             this.producer = producer;
             this.baseSequence = baseSequence;
-            records = MemoryRecords.builder(
+            this.codec = CompressionType.forName(codec); records = MemoryRecords.builder(
                     ByteBuffer.allocate(expectedSize),
                     RecordBatch.MAGIC_VALUE_V2,
-                    Compression.of(codec).build(),
+                    BatchCompressor.supportsCodec(this.codec) ? Compression.NONE : Compression.of(codec).build(),
                     TimestampType.CREATE_TIME,
                     0,
                     RecordBatch.NO_TIMESTAMP,
@@ -68,7 +69,7 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
                     producer,
                     baseSequence,
                     records.numRecords(),
-                    records.build().buffer());
+                    BatchCompressor.supportsCodec(codec) ? BatchCompressor.compressBatch(records.build(), codec) : records.build().buffer());
         }
     }
 }
