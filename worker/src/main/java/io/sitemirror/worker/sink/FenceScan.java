@@ -14,6 +14,7 @@ import org.apache.kafka.common.IsolationLevel;
  * Fences all earlier generations on one partition.
  *
  * <ol>
+ *   <li>Ask the leader for the log end. A marker for a log that it has not created yet can stall the coordinator.
  *   <li>Commit a marker of the primary ID.
  *   <li>Read from the last copied batch up to that marker, in growing windows.
  *   <li>Commit and read a marker of each backfill ID that is still at epoch 0 in that range. If a part of the range is gone, do that for the backfill IDs of the most recent epochs.
@@ -23,7 +24,7 @@ import org.apache.kafka.common.IsolationLevel;
  * backfill ID only after it has read that ID's marker with no newer primary marker before it.
  */
 final class FenceScan extends LogScan {
-    private static final long INITIAL_WINDOW = 4;
+    private static final long INITIAL_WINDOW = 2;
     private static final long WINDOW_GROWTH_FACTOR = 8;
     /** Ends the search for a producer ID that belongs to another application, or whose transactional ID has expired. */
     private static final int MAX_EPOCH_DISTANCE = 256;
@@ -54,7 +55,7 @@ final class FenceScan extends LogScan {
         tail = new LogTail(0, misplacedOffset);
         primaryWriter = scope.generation().getPrimaryWriter();
         writers.add(primaryWriter);
-        setRead(primaryWriter.requestMarker(scope.appender(), this::findLogEnd, scope.onError()));
+        findLogEnd();
     }
 
     @Override
@@ -97,9 +98,13 @@ final class FenceScan extends LogScan {
                         scope.appender().getPartition().topicPartition(),
                         LogReader.LATEST_TIMESTAMP,
                         IsolationLevel.READ_UNCOMMITTED,
-                        endOffset -> readWindowBefore(
-                                misplacedOffset < 0 ? endOffset : Math.min(endOffset, misplacedOffset)),
+                        this::commitPrimaryMarker,
                         scope.onError()));
+    }
+
+    private void commitPrimaryMarker(long endOffset) {
+        long windowEnd = misplacedOffset < 0 ? endOffset : Math.min(endOffset, misplacedOffset);
+        setRead(primaryWriter.requestMarker(scope.appender(), () -> readWindowBefore(windowEnd), scope.onError()));
     }
 
     private void readWindowBefore(long offset) {

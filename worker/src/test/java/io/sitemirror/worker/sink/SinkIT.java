@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -51,8 +52,6 @@ class SinkIT {
     private static final int MAX_MESSAGE_BYTES = 5_000;
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-    private final EmbeddedKafka kafka = EmbeddedKafka.getShared();
-    private final Admin admin = kafka.createAdmin();
     private final String copy = "sink-" + Uuid.randomUuid();
     private final InMemoryOrigin origin = new InMemoryOrigin();
     private final InMemorySyncs syncs = new InMemorySyncs();
@@ -61,9 +60,19 @@ class SinkIT {
     private final List<KafkaEventLoop> eventLoops = new ArrayList<>();
     private final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
 
+    private EmbeddedKafka kafka;
+    private Admin admin;
+
     @BeforeEach
-    void createCopy() throws Exception {
-        NewTopic topic = new NewTopic(copy, PARTITION_COUNT, (short) 1)
+    void createSharedCopy() throws Exception {
+        createCopy(EmbeddedKafka.getShared());
+    }
+
+    private void createCopy(EmbeddedKafka cluster) throws Exception {
+        kafka = cluster;
+        admin = kafka.createAdmin();
+        NewTopic topic = new NewTopic(copy, PARTITION_COUNT, (short)
+                        kafka.getCluster().brokers().size())
                 .configs(Map.of("retention.ms", "-1", "max.message.bytes", Integer.toString(MAX_MESSAGE_BYTES)));
         catalog.set(origin.createCatalog(
                 copy, admin.createTopics(List.of(topic)).topicId(copy).get(), PARTITION_COUNT, MAX_MESSAGE_BYTES));
@@ -99,15 +108,9 @@ class SinkIT {
     @ParameterizedTest
     @ValueSource(longs = {0, 3})
     void copiesOnceWhileFormerOwnersKeepWriting(long ageDays) {
-        long timestamp = System.currentTimeMillis() - Duration.ofDays(ageDays).toMillis();
         for (int takeover = 0; takeover < 4; takeover++) {
             SinkTask task = startOwner();
-            await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(2)).until(() -> {
-                IntStream.range(0, PARTITION_COUNT)
-                        .forEach(partition -> origin.appendRecord(partition, timestamp, 100));
-                return task.getStatus().stream()
-                        .anyMatch(flow -> flow.activePartitionCount() == PARTITION_COUNT && flow.copiedRecords() > 0);
-            });
+            appendUntil(() -> hasCopied(task), ageDays);
         }
 
         assertCopyEqualsOrigin("read_committed");
@@ -138,6 +141,39 @@ class SinkIT {
 
         assertCopyEqualsOrigin("read_uncommitted");
         await().atMost(TIMEOUT).until(() -> problems.getProblems().isEmpty());
+    }
+
+    @Test
+    void copiesOnceWhileBrokerStops() throws Exception {
+        closeClients();
+        try (EmbeddedKafka cluster = new EmbeddedKafka(3, Map.of("min.insync.replicas", "2"))) {
+            createCopy(cluster);
+            origin.appendRecord(0, -1, 10);
+            SinkTask task = startOwner();
+            appendUntil(() -> hasCopied(task), 0);
+
+            CompletableFuture<Void> shutdown = CompletableFuture.runAsync(() ->
+                    cluster.getCluster().brokers().values().iterator().next().shutdown());
+            appendUntil(shutdown::isDone, 0);
+            SinkTask successor = startOwner();
+            appendUntil(() -> hasCopied(successor), 0);
+
+            assertCopyEqualsOrigin("read_uncommitted");
+            closeClients();
+        }
+    }
+
+    private static boolean hasCopied(SinkTask task) {
+        return task.getStatus().stream()
+                .anyMatch(flow -> flow.activePartitionCount() == PARTITION_COUNT && flow.copiedRecords() > 0);
+    }
+
+    private void appendUntil(BooleanSupplier condition, long ageDays) {
+        long timestamp = System.currentTimeMillis() - Duration.ofDays(ageDays).toMillis();
+        await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(2)).until(() -> {
+            IntStream.range(0, PARTITION_COUNT).forEach(partition -> origin.appendRecord(partition, timestamp, 100));
+            return condition.getAsBoolean();
+        });
     }
 
     private SinkTask startOwner() {

@@ -1,16 +1,16 @@
 package io.sitemirror.worker.kafka.produce;
 
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /**
  * Compresses batches with LZ4 and zstd state that one thread reuses. Kafka's builder allocates that state per batch,
@@ -41,12 +41,30 @@ final class BatchCompressor {
 
     /** Returns the only batch of {@code uncompressed} in a supported {@code codec}. */
     static ByteBuffer compressBatch(MemoryRecords uncompressed, CompressionType codec) {
-        ByteBuffer records = uncompressed.buffer().position(ProduceBatch.HEADER_SIZE).slice();
-        ByteBuffer output = codec == CompressionType.LZ4 ? INSTANCE.get().compressLz4(records) : INSTANCE.get().compressZstd(records);
+        ByteBuffer records =
+                uncompressed.buffer().position(ProduceBatch.HEADER_SIZE).slice();
+        ByteBuffer output = codec == CompressionType.LZ4
+                ? INSTANCE.get().compressLz4(records)
+                : INSTANCE.get().compressZstd(records);
         DefaultRecordBatch batch = (DefaultRecordBatch) uncompressed.firstBatch();
-        DefaultRecordBatch.writeHeader(output.duplicate(), 0, batch.countOrNull() - 1, output.remaining(), batch.magic(), codec,
-                batch.timestampType(), batch.baseTimestamp(), batch.maxTimestamp(), batch.producerId(), batch.producerEpoch(),
-                batch.baseSequence(), false, false, false, batch.partitionLeaderEpoch(), batch.countOrNull());
+        DefaultRecordBatch.writeHeader(
+                output.duplicate(),
+                0,
+                batch.countOrNull() - 1,
+                output.remaining(),
+                batch.magic(),
+                codec,
+                batch.timestampType(),
+                batch.baseTimestamp(),
+                batch.maxTimestamp(),
+                batch.producerId(),
+                batch.producerEpoch(),
+                batch.baseSequence(),
+                false,
+                false,
+                false,
+                batch.partitionLeaderEpoch(),
+                batch.countOrNull());
         return output;
     }
 
@@ -60,13 +78,18 @@ final class BatchCompressor {
             throw new UncheckedIOException(e);
         }
         return ByteBuffer.allocate(ProduceBatch.HEADER_SIZE + lz4FrameHeader.length + lz4Output.size() + Integer.BYTES)
-                .position(ProduceBatch.HEADER_SIZE).put(lz4FrameHeader).put(lz4Output.toByteArray()).putInt(LZ4_END_MARK).flip();
+                .position(ProduceBatch.HEADER_SIZE)
+                .put(lz4FrameHeader)
+                .put(lz4Output.toByteArray())
+                .putInt(LZ4_END_MARK)
+                .flip();
     }
 
     private ByteBuffer compressZstd(ByteBuffer records) {
         int maxSize = Math.toIntExact(Zstd.compressBound(records.remaining()));
         byte[] output = new byte[ProduceBatch.HEADER_SIZE + maxSize];
-        int size = zstd.compressByteArray(output, ProduceBatch.HEADER_SIZE, maxSize, records.array(), records.arrayOffset(), records.remaining());
+        int size = zstd.compressByteArray(
+                output, ProduceBatch.HEADER_SIZE, maxSize, records.array(), records.arrayOffset(), records.remaining());
         return ByteBuffer.wrap(output, 0, ProduceBatch.HEADER_SIZE + size);
     }
 }

@@ -1,11 +1,11 @@
 package io.sitemirror.worker.kafka.produce;
 
-import org.apache.kafka.common.record.internal.CompressionType;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -36,7 +36,8 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
     public static final class Builder {
         private final ProducerIdentity producer;
         private final int baseSequence;
-        private final CompressionType codec; private final MemoryRecordsBuilder records;
+        private final CompressionType codec;
+        private final MemoryRecordsBuilder records;
 
         /**
          * Starts a batch.
@@ -47,10 +48,13 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
         public Builder(ProducerIdentity producer, int baseSequence, String codec, int expectedSize) {
             this.producer = producer;
             this.baseSequence = baseSequence;
-            this.codec = CompressionType.forName(codec); records = MemoryRecords.builder(
+            this.codec = CompressionType.forName(codec);
+            records = MemoryRecords.builder(
                     ByteBuffer.allocate(expectedSize),
                     RecordBatch.MAGIC_VALUE_V2,
-                    BatchCompressor.supportsCodec(this.codec) ? Compression.NONE : Compression.of(codec).build(),
+                    BatchCompressor.supportsCodec(this.codec)
+                            ? Compression.NONE
+                            : Compression.of(codec).build(),
                     TimestampType.CREATE_TIME,
                     0,
                     RecordBatch.NO_TIMESTAMP,
@@ -69,7 +73,9 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
                     producer,
                     baseSequence,
                     records.numRecords(),
-                    BatchCompressor.supportsCodec(codec) ? BatchCompressor.compressBatch(records.build(), codec) : records.build().buffer());
+                    BatchCompressor.supportsCodec(codec)
+                            ? BatchCompressor.compressBatch(records.build(), codec)
+                            : records.build().buffer());
         }
     }
 }
