@@ -12,25 +12,32 @@ public final class ProblemRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(ProblemRegistry.class);
     private static final int MAX_PROBLEMS_PER_KIND = 50_000;
 
+    /** One failed broker affects thousands of partitions, which would each add two log lines. */
+    private static final int MAX_LOGGED_PROBLEMS_PER_KIND = 20;
+
     private final Map<String, Map<String, Problem>> problemsByKind = new TreeMap<>();
 
-    /** Adds or replaces the problem of this kind and subject, and logs it if it changed. */
-    public synchronized void report(String kind, String subject, String cause, String fix) {
-        Map<String, Problem> problems = problemsByKind.computeIfAbsent(kind, key -> new LinkedHashMap<>());
-        Problem problem = new Problem(kind, subject, cause, fix);
-        if (!problem.equals(problems.put(subject, problem))) {
-            LOG.warn("{}", escapeControlCharacters(kind + " " + subject + ": " + cause + " Fix: " + fix));
-        }
-        if (problems.size() > MAX_PROBLEMS_PER_KIND) {
-            problems.remove(problems.keySet().iterator().next());
-        }
+    /** Keeps a topic or group name from adding lines to a log or escape sequences to a terminal. */
+    public static String escapeControlCharacters(String text) {
+        return text.replaceAll("\\p{Cc}", "?");
+    }
+
+    /** Adds or replaces the problem of this kind and subject. A change is logged while the kind has few problems. */
+    public void report(String kind, String subject, String cause, String fix) {
+        addProblem(new Problem(kind, subject, cause, fix), MAX_LOGGED_PROBLEMS_PER_KIND);
+    }
+
+    /** Like {@link #report}, but always logged, because the log is the only lasting record of a lost range. */
+    public void reportDataLoss(String kind, String subject, String cause, String fix) {
+        addProblem(new Problem(kind, subject, cause, fix), Integer.MAX_VALUE);
     }
 
     /** Removes the problem of this kind and subject, if there is one. */
     public synchronized void clear(String kind, String subject) {
         Map<String, Problem> problems = problemsByKind.get(kind);
-        if (problems != null && problems.remove(subject) != null) {
-            LOG.info("{} {}: resolved", kind, escapeControlCharacters(subject));
+        if (problems != null && problems.remove(subject) != null && problems.size() < MAX_LOGGED_PROBLEMS_PER_KIND) {
+            LOG.info(
+                    "{} {}: resolved; {} of this kind remain", kind, escapeControlCharacters(subject), problems.size());
         }
     }
 
@@ -40,8 +47,22 @@ public final class ProblemRegistry {
                 .toList();
     }
 
-    /** Keeps a topic or group name from adding lines to a log or escape sequences to a terminal. */
-    public static String escapeControlCharacters(String text) {
-        return text.replaceAll("\\p{Cc}", "?");
+    private synchronized void addProblem(Problem problem, int logLimit) {
+        Map<String, Problem> problems = problemsByKind.computeIfAbsent(problem.kind(), key -> new LinkedHashMap<>());
+        Problem previous = problems.put(problem.subject(), problem);
+        if (problems.size() <= logLimit && !problem.equals(previous)) {
+            LOG.warn(
+                    "{}",
+                    escapeControlCharacters("%s %s: %s Fix: %s"
+                            .formatted(problem.kind(), problem.subject(), problem.cause(), problem.fix())));
+        } else if (problems.size() - 1 == logLimit && previous == null) {
+            LOG.warn(
+                    "{}: more than {} subjects; further ones are only counted in status and metrics",
+                    problem.kind(),
+                    logLimit);
+        }
+        if (problems.size() > MAX_PROBLEMS_PER_KIND) {
+            problems.remove(problems.keySet().iterator().next());
+        }
     }
 }
