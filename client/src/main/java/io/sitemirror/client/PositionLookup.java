@@ -87,7 +87,7 @@ public final class PositionLookup implements AutoCloseable {
         return Duration.ofNanos(remainingNanos);
     }
 
-    private static Consumer<byte[], byte[]> createConsumer(Map<String, ?> consumerProperties) {
+    static Consumer<byte[], byte[]> createConsumer(Map<String, ?> consumerProperties) {
         Map<String, Object> properties = new HashMap<>(consumerProperties);
         properties
                 .keySet()

@@ -56,7 +56,8 @@ final class PositionMirror {
     private final ObservableValue<TopicCatalog> catalog;
     private final ShardSupervisor supervisor;
     private final PositionsServer server;
-    private Duration refreshInterval = MAX_REFRESH_INTERVAL;
+    private final long startTimeMs;
+private Duration refreshInterval = MAX_REFRESH_INTERVAL;
     private List<WorkerInfo> localOwners = List.of();
     private boolean catalogLoaded;
     private boolean shardsEnabled;
@@ -75,7 +76,8 @@ final class PositionMirror {
         this.config = config;
         this.catalog = catalog;
         scheduler = context.scheduler();
-        supervisor = new ShardSupervisor(
+        startTimeMs = scheduler.getCurrentTimeMillis();
+supervisor = new ShardSupervisor(
                 context, membership, MirrorScope.of(site, config.get(), catalog.get()), this::countTranslation);
         server = new PositionsServer(site, this, context, transport, config);
         context.offsets().setChangeListener(changedPartitions::add);
@@ -190,7 +192,10 @@ final class PositionMirror {
                     && (figures.pendingSinceNanos.isEmpty() || nowNanos - shardNanos > MAX_READINESS_DELAY_NANOS);
         }
         source.translatedNanos = translatedNanos;
-        source.initialImportComplete |= complete;
+        if (complete && !source.initialImportComplete) {
+// After a short outage, the consumers that committed before it may have moved away.
+source.initialImportComplete = shards.stream().noneMatch(shard -> shard.isImportDeferred(startTimeMs));
+}
         return new CheckpointStatus(
                 name,
                 groupCount,

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.checkpoint;
 
+import java.util.stream.Stream;
 import io.sitemirror.worker.checkpoint.TranslationPlanner.Write;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -132,7 +133,14 @@ final class PositionShard {
         return Math.min(translatedNanos, pendingSinceNanos.next());
     }
 
-    void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
+    /** Returns whether a local commit made before {@code timeMs} is still to be replaced by a translation. */
+boolean isImportDeferred(long timeMs) {
+Stream<PositionState> writtenPositions = transaction == null ? Stream.of() : transaction.getWrites().stream().map(Write::position);
+return Stream.of(planner.getDeferredPositions().stream(), state.positionsToTranslate.stream(), writtenPositions).flatMap(positions -> positions)
+.anyMatch(position -> position.translationState == TranslationState.ACTIVE && position.openCommitCount == 0 && !planner.hasMembers(position) && position.commitTimeMs < timeMs);
+}
+
+void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
         receivedCheckpoints.put(new ReceivedKey(groupName, partition, checkpoint.getSite()), checkpoint);
     }
 

@@ -120,7 +120,10 @@ final class TranslationPlanner {
                 write.position().selectGenerations());
     }
 
-    /** Returns whether the group reads the partition at this site. */
+    /** Returns the positions that wait for the activity timeout or for an application's transaction. */
+Set<PositionState> getDeferredPositions() { return deferredPositions; }
+
+/** Returns whether the group reads the partition at this site. */
     boolean isActive(PositionState position) {
         return hasMembers(position)
                 || position.openCommitCount > 0
@@ -230,7 +233,7 @@ final class TranslationPlanner {
         return !fillsGap && isActive(position);
     }
 
-    private boolean hasMembers(PositionState position) {
+    boolean hasMembers(PositionState position) {
         return position.group.leaderEpoch >= minMemberLeaderEpoch
                 && position.group.getSubscribedTopics().contains(position.partition.topic());
     }

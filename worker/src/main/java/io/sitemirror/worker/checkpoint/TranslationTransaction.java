@@ -71,7 +71,7 @@ final class TranslationTransaction {
 
     /** Continues with step 3 once all responses have arrived and the tail has read all accepted offsets. */
     void decideIfReady() {
-        if (decided || pendingRequestCount > 0) {
+        if (decided || markerRead || pendingRequestCount > 0) {
             return;
         }
         for (; readWriteCount < acceptedWrites.size(); readWriteCount++) {
@@ -96,7 +96,10 @@ final class TranslationTransaction {
     }
 
     void onMarkerRead() {
-        markerRead = decided;
+        markerRead = true;
+if (!decided) {
+session.fail(new KafkaException("A delayed EndTxn request of an earlier transaction ended the current one"));
+}
     }
 
     boolean isFinished() {
@@ -107,7 +110,9 @@ final class TranslationTransaction {
         return committed;
     }
 
-    List<Write> getAcceptedWrites() {
+    List<Write> getWrites() { return writes; }
+
+List<Write> getAcceptedWrites() {
         return acceptedWrites;
     }
 

@@ -1,0 +1,199 @@
+package io.sitemirror.worker.checkpoint;
+
+import java.util.Optional;
+import java.util.ArrayList;
+import io.sitemirror.worker.status.CheckpointStatus;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import java.util.HashMap;
+import io.sitemirror.worker.config.HostPort;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.sitemirror.worker.runtime.ObservableValue;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.testing.SimulatedCluster;
+import io.sitemirror.worker.testing.SimulatedProcess;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.testing.StaticMembership;
+import io.sitemirror.worker.topic.TopicCatalog;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import io.sitemirror.worker.coordination.WorkerInfo;
+/**
+ * One site with two workers that run the production classes. Every site has the topic {@code orders} with one
+ * partition. A copy's offsets are those of its origin plus a constant, so that an untranslated offset is always wrong.
+ */
+final class SimulatedSite {
+    private static final Uuid TOPIC_ID = new Uuid(1, 1);
+    private static final String TOPIC = "orders";
+
+    /** One worker process. */
+    final class Worker implements OffsetTranslator {
+        final SimulatedProcess process = new SimulatedProcess(mesh.simulation, clockSkew);
+        final ProblemRegistry problems = new ProblemRegistry();
+        final StaticMembership membership;
+        final PositionMirror mirror;
+        private Consumer<TopicPartition> changeListener;
+
+        Worker(int index) {
+            WorkerInfo self = new WorkerInfo(new HostPort(name, index + 1), mesh.random.nextLong());
+            membership = new StaticMembership(name, self);
+            ShardContext context = new ShardContext(process, cluster.createLogReader(process), cluster.createTransactionClient(process),
+                    coordinator.createWriter(process), mesh.translatorDecorator.apply(this), problems);
+            mirror = new PositionMirror(name, context, mesh.network.addWorker(name, self.address(), process), membership, mesh.config, catalog);
+            mirror.start();
+            mirror.enableShards();
+        }
+
+        boolean isAlive() {
+            return !process.isKilled() && !process.isPaused();
+        }
+
+        @Override
+        public @Nullable OriginPosition toOrigin(TopicPartition partition, long offset, int leaderEpoch) {
+            String origin = getOrigin(partition);
+            long originOffset = offset - getShift(origin);
+            return originOffset > endOffsets.get(origin) ? null : new OriginPosition(TOPIC_ID, 0, originOffset);
+        }
+
+        @Override
+        public LocalPosition toLocal(TopicPartition partition, OriginPosition position) {
+            String origin = getOrigin(partition);
+            if (position.offset() < startOffset) {
+                return new LocalPosition(startOffset + getShift(origin), LocalPosition.Kind.RAISED);
+            }
+            long offset = Math.min(position.offset(), endOffsets.get(origin));
+            return new LocalPosition(offset + getShift(origin), offset < position.offset() ? LocalPosition.Kind.CLAMPED : LocalPosition.Kind.EXACT);
+        }
+
+        @Override
+        public void setChangeListener(Consumer<TopicPartition> listener) {
+            changeListener = listener;
+        }
+    }
+
+    final String name;
+    final SimulatedCluster cluster;
+    final SimulatedGroupCoordinator coordinator;
+    final ObservableValue<TopicCatalog> catalog;
+    final List<Worker> workers = new ArrayList<>();
+
+    /** The first origin offset that this site still holds of every partition. */
+    long startOffset;
+
+    private final Map<String, Long> endOffsets = new HashMap<>();
+    private final SimulatedMesh mesh;
+    private final Duration clockSkew;
+    private final int shardCount;
+
+    SimulatedSite(SimulatedMesh mesh, String name) {
+        this.mesh = mesh;
+        this.name = name;
+        clockSkew = Duration.ofHours(mesh.random.nextInt(3) - 1);
+        shardCount = 1 + mesh.random.nextInt(2);
+        cluster = new SimulatedCluster(mesh.simulation, mesh.random);
+        coordinator = new SimulatedGroupCoordinator(cluster, new SimulatedProcess(mesh.simulation, clockSkew), shardCount);
+        Map<String, RemoteTopic> copies = new HashMap<>();
+        for (String origin : SimulatedMesh.SITE_NAMES) {
+            endOffsets.put(origin, 0L);
+            String topic = getPartition(origin).topic();
+            copies.put(topic, new RemoteTopic(new OriginTopic(origin, TOPIC, TOPIC_ID, 1, Map.of()), topic, TOPIC_ID, 1, 1 << 20, true));
+        }
+        catalog = new ObservableValue<>(new TopicCatalog(true, Map.of(TOPIC, copies.remove(TOPIC).origin()), copies, Map.of()));
+        workers.addAll(List.of(new Worker(0), new Worker(1)));
+    }
+
+    TopicPartition getPartition(String origin) {
+        return new OriginPartition(origin, TOPIC, 0).toLocalPartition(name);
+    }
+
+    String getOrigin(TopicPartition partition) {
+        return partition.topic().equals(TOPIC) ? name : partition.topic().substring(0, partition.topic().indexOf('.'));
+    }
+
+    long getShift(String origin) {
+        return origin.equals(name) ? 0 : 1_000L * name.length();
+    }
+
+    long getEndOffset(String origin) {
+        return endOffsets.get(origin);
+    }
+
+    void setEndOffset(String origin, long originOffset) {
+        if (endOffsets.put(origin, originOffset) != originOffset) {
+            workers.forEach(worker -> worker.changeListener.accept(getPartition(origin)));
+        }
+    }
+
+    void commitPosition(String group, String origin, long originOffset) {
+        coordinator.commitOffset(group, getPartition(origin), new OffsetAndMetadata(originOffset + getShift(origin), Optional.of(0), ""));
+    }
+
+    /** Returns the origin offset at which a consumer would start here, or -1. */
+    long fetchPosition(String group, String origin) {
+        GroupRecord.OffsetCommit commit = coordinator.fetchOffset(group, getPartition(origin));
+        return commit == null ? -1 : commit.offset() - getShift(origin);
+    }
+
+    long joinGroup(String group, List<String> origins) {
+        return coordinator.setSubscribedTopics(group, origins.stream().map(origin -> getPartition(origin).topic()).toList());
+    }
+
+    void leaveGroup(String group) {
+        joinGroup(group, List.of());
+    }
+
+    /** Returns the assignment among the workers that are alive, or null if there are none. */
+    @Nullable SiteAssignment createAssignment() {
+        List<WorkerInfo> alive = workers.stream().filter(Worker::isAlive).map(worker -> worker.membership.getSelf()).toList();
+        return alive.isEmpty() ? null : new SiteAssignment(name, 1, alive, alive.get(0), List.of(), Map.of(),
+                IntStream.range(0, shardCount).mapToObj(index -> alive.get(index % alive.size())).toList());
+    }
+
+    void killWorkers() {
+        workers.forEach(worker -> worker.process.kill());
+    }
+
+    /** Kills the workers and restarts the coordinators. */
+    void stopSite() {
+        killWorkers();
+        IntStream.range(0, shardCount).forEach(index -> cluster.getLog(new TopicPartition(GroupRecord.TOPIC, index)).electLeader());
+    }
+
+    /** Resumes paused workers and replaces killed ones. */
+    void restoreWorkers() {
+        for (int index = 0; index < workers.size(); index++) {
+            if (workers.get(index).process.isKilled()) {
+                workers.set(index, new Worker(index));
+            }
+            workers.get(index).process.resume();
+        }
+    }
+
+    List<String> getProblemKinds() {
+        return workers.stream().flatMap(worker -> worker.problems.getProblems().stream()).map(Problem::kind).toList();
+    }
+
+    List<CheckpointStatus> getStatus(String source) {
+        return workers.stream().flatMap(worker -> worker.mirror.getStatus().stream()).filter(status -> status.source().equals(source)).toList();
+    }
+
+    /** Does what {@code failover} asks of the position owners. */
+    void resolveConflicts(String group) {
+        for (Worker worker : workers) {
+            worker.mirror.getRunningShards().stream().filter(shard -> shard.state.groups.containsKey(group))
+                    .forEach(shard -> shard.state.groups.get(group).positions.values().forEach(shard.state::resolveConflict));
+        }
+    }
+}
