@@ -57,7 +57,7 @@ final class PositionMirror {
     private final ShardSupervisor supervisor;
     private final PositionsServer server;
     private final long startTimeMs;
-private Duration refreshInterval = MAX_REFRESH_INTERVAL;
+    private Duration refreshInterval = MAX_REFRESH_INTERVAL;
     private List<WorkerInfo> localOwners = List.of();
     private boolean catalogLoaded;
     private boolean shardsEnabled;
@@ -77,7 +77,7 @@ private Duration refreshInterval = MAX_REFRESH_INTERVAL;
         this.catalog = catalog;
         scheduler = context.scheduler();
         startTimeMs = scheduler.getCurrentTimeMillis();
-supervisor = new ShardSupervisor(
+        supervisor = new ShardSupervisor(
                 context, membership, MirrorScope.of(site, config.get(), catalog.get()), this::countTranslation);
         server = new PositionsServer(site, this, context, transport, config);
         context.offsets().setChangeListener(changedPartitions::add);
@@ -193,9 +193,9 @@ supervisor = new ShardSupervisor(
         }
         source.translatedNanos = translatedNanos;
         if (complete && !source.initialImportComplete) {
-// After a short outage, the consumers that committed before it may have moved away.
-source.initialImportComplete = shards.stream().noneMatch(shard -> shard.isImportDeferred(startTimeMs));
-}
+            // After a short outage, the consumers that committed before it may have moved away.
+            source.initialImportComplete = shards.stream().noneMatch(shard -> shard.isImportDeferred(startTimeMs));
+        }
         return new CheckpointStatus(
                 name,
                 groupCount,

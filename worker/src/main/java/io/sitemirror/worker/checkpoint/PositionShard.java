@@ -1,6 +1,5 @@
 package io.sitemirror.worker.checkpoint;
 
-import java.util.stream.Stream;
 import io.sitemirror.worker.checkpoint.TranslationPlanner.Write;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -134,13 +134,19 @@ final class PositionShard {
     }
 
     /** Returns whether a local commit made before {@code timeMs} is still to be replaced by a translation. */
-boolean isImportDeferred(long timeMs) {
-Stream<PositionState> writtenPositions = transaction == null ? Stream.of() : transaction.getWrites().stream().map(Write::position);
-return Stream.of(planner.getDeferredPositions().stream(), state.positionsToTranslate.stream(), writtenPositions).flatMap(positions -> positions)
-.anyMatch(position -> position.translationState == TranslationState.ACTIVE && position.openCommitCount == 0 && !planner.hasMembers(position) && position.commitTimeMs < timeMs);
-}
+    boolean isImportDeferred(long timeMs) {
+        Stream<PositionState> writtenPositions = transaction == null
+                ? Stream.of()
+                : transaction.getWrites().stream().map(Write::position);
+        return Stream.of(planner.getDeferredPositions().stream(), state.positionsToTranslate.stream(), writtenPositions)
+                .flatMap(positions -> positions)
+                .anyMatch(position -> position.translationState == TranslationState.ACTIVE
+                        && position.openCommitCount == 0
+                        && !planner.hasMembers(position)
+                        && position.commitTimeMs < timeMs);
+    }
 
-void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
+    void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
         receivedCheckpoints.put(new ReceivedKey(groupName, partition, checkpoint.getSite()), checkpoint);
     }
 

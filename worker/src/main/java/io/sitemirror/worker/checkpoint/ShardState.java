@@ -152,10 +152,10 @@ final class ShardState {
                 rewind,
                 clock.getCurrentTimeMillis());
         if (rewind || commit.leaderEpoch() < 0) {
-// A reset has no leader epoch. One to a higher offset still rewinds a group whose position is clamped.
-setUnclamped(position, null);
-}
-if (rewind) {
+            // A reset has no leader epoch. One to a higher offset still rewinds a group whose position is clamped.
+            setUnclamped(position, null);
+        }
+        if (rewind) {
             position.earlierUnconvertedCommit = null;
         } else if (position.earlierUnconvertedCommit == null) {
             position.earlierUnconvertedCommit = position.unconvertedCommit;

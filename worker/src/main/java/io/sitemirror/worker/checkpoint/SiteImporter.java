@@ -58,11 +58,11 @@ final class SiteImporter {
             return;
         }
         Map<Integer, PositionShard> retainedTargets = new HashMap<>(targets);
-if (retainedTargets.entrySet().retainAll(newTargets.entrySet()) && !retainedTargets.equals(newTargets)) {
-// A reloaded shard has lost what it received, and gets the full state only if it was unsubscribed.
-setEndpoints(newOwners, retainedTargets);
-}
-owners = newOwners;
+        if (retainedTargets.entrySet().retainAll(newTargets.entrySet()) && !retainedTargets.equals(newTargets)) {
+            // A reloaded shard has lost what it received, and gets the full state only if it was unsubscribed.
+            setEndpoints(newOwners, retainedTargets);
+        }
+        owners = newOwners;
         targets = newTargets;
         targets.values().forEach(shard -> targetShardCount = shard.id.count());
         Set<WorkerInfo> workers = new LinkedHashSet<>(targets.isEmpty() ? List.of() : owners);

@@ -121,9 +121,11 @@ final class TranslationPlanner {
     }
 
     /** Returns the positions that wait for the activity timeout or for an application's transaction. */
-Set<PositionState> getDeferredPositions() { return deferredPositions; }
+    Set<PositionState> getDeferredPositions() {
+        return deferredPositions;
+    }
 
-/** Returns whether the group reads the partition at this site. */
+    /** Returns whether the group reads the partition at this site. */
     boolean isActive(PositionState position) {
         return hasMembers(position)
                 || position.openCommitCount > 0

@@ -2,10 +2,12 @@ package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.worker.checkpoint.TranslationPlanner.Write;
 import io.sitemirror.worker.proto.StoredShardProgress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -30,6 +32,7 @@ final class TranslationTransaction {
     private static final int RECORD_OVERHEAD = 80;
 
     private final List<Write> acceptedWrites = new ArrayList<>();
+    private final Queue<List<Write>> unsentRequests = new ArrayDeque<>();
     private final List<Write> writes;
     private final ShardSession session;
     private final ShardState state;
@@ -63,9 +66,8 @@ final class TranslationTransaction {
             writes.stream()
                     .collect(Collectors.groupingBy(
                             write -> write.position().group.name, LinkedHashMap::new, Collectors.toList()))
-                    .forEach(this::commitGroup);
-            pendingRequestCount--;
-            decideIfReady();
+                    .forEach(this::queueRequests);
+            continueRequests();
         });
     }
 
@@ -97,9 +99,10 @@ final class TranslationTransaction {
 
     void onMarkerRead() {
         markerRead = true;
-if (!decided) {
-session.fail(new KafkaException("A delayed EndTxn request of an earlier transaction ended the current one"));
-}
+        if (!decided) {
+            session.fail(
+                    new KafkaException("A delayed EndTxn request of an earlier transaction ended the current one"));
+        }
     }
 
     boolean isFinished() {
@@ -110,13 +113,27 @@ session.fail(new KafkaException("A delayed EndTxn request of an earlier transact
         return committed;
     }
 
-    List<Write> getWrites() { return writes; }
+    List<Write> getWrites() {
+        return writes;
+    }
 
-List<Write> getAcceptedWrites() {
+    List<Write> getAcceptedWrites() {
         return acceptedWrites;
     }
 
-    private void commitGroup(String group, List<Write> groupWrites) {
+    /**
+     * Sends one request at a time until the broker has appended one. Until then it verifies each with the transaction
+     * coordinator, and fails a pending verification when another of the same transactional ID arrives.
+     */
+    private void continueRequests() {
+        pendingRequestCount--;
+        while (!unsentRequests.isEmpty() && (pendingRequestCount == 0 || !acceptedWrites.isEmpty())) {
+            sendRequest(unsentRequests.remove());
+        }
+        decideIfReady();
+    }
+
+    private void queueRequests(String group, List<Write> groupWrites) {
         int startIndex = 0;
         int size = 0;
         for (int index = 0; index < groupWrites.size(); index++) {
@@ -126,14 +143,15 @@ List<Write> getAcceptedWrites() {
                     + write.position().partition.topic().length()
                     + write.checkpoint().metadata().length();
             if (size >= MAX_REQUEST_SIZE || index == groupWrites.size() - 1) {
-                sendRequest(group, groupWrites.subList(startIndex, index + 1));
+                unsentRequests.add(groupWrites.subList(startIndex, index + 1));
                 startIndex = index + 1;
                 size = 0;
             }
         }
     }
 
-    private void sendRequest(String group, List<Write> requestWrites) {
+    private void sendRequest(List<Write> requestWrites) {
+        String group = requestWrites.get(0).position().group.name;
         Map<TopicPartition, OffsetAndMetadata> offsets = new LinkedHashMap<>();
         requestWrites.forEach(write -> offsets.put(
                 write.position().partition,
@@ -148,8 +166,7 @@ List<Write> getAcceptedWrites() {
                     planner.rejectWrite(write, rejection);
                 }
             }
-            pendingRequestCount--;
-            decideIfReady();
+            continueRequests();
         });
     }
 }

@@ -1,16 +1,17 @@
 package io.sitemirror.worker.checkpoint;
 
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.checkpoint.FailoverReport.State;
+import io.sitemirror.worker.proto.PositionsResponse;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.sitemirror.worker.proto.PositionsResponse;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
 import java.util.function.UnaryOperator;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.sitemirror.worker.checkpoint.FailoverReport.State;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Assesses a move from North to East with the summaries of the simulated sites. */
 class FailoverAssessmentTest {
@@ -83,9 +84,18 @@ class FailoverAssessmentTest {
             response.addCompleteSites(site.name);
             site.workers.forEach(worker -> worker.mirror.getRunningShards().forEach(shard -> {
                 GroupInspector inspector = new GroupInspector(shard, worker, worker.process.getNanoTime());
-                shard.state.groups.values().forEach(group -> response.addGroups(site.equals(east) ? inspector.describeTarget(group, SITES, false) : inspector.describeSource(group, "east", SITES)));
+                shard.state
+                        .groups
+                        .values()
+                        .forEach(group -> response.addGroups(
+                                site.equals(east)
+                                        ? inspector.describeTarget(group, SITES, false)
+                                        : inspector.describeSource(group, "east", SITES)));
             }));
         });
-        return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE).createReport().groups().get(0);
+        return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE)
+                .createReport()
+                .groups()
+                .get(0);
     }
 }

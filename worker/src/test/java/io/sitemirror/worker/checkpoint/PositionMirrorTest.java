@@ -1,27 +1,29 @@
 package io.sitemirror.worker.checkpoint;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.ByteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.client.ClampedPosition;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.sitemirror.worker.kafka.group.GroupRecord;
-import java.util.List;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** One scenario per rule, on the simulated mesh. Positions are origin offsets of North's {@code orders}. */
 class PositionMirrorTest {
     private static final String GROUP = "billing";
@@ -42,7 +44,8 @@ class PositionMirrorTest {
 
     @Test
     void propagatesRewindsAndMetadata() {
-        north.coordinator.commitOffset(GROUP, north.getPartition(ORIGIN), new OffsetAndMetadata(10, Optional.of(7), "état"));
+        north.coordinator.commitOffset(
+                GROUP, north.getPartition(ORIGIN), new OffsetAndMetadata(10, Optional.of(7), "état"));
         mesh.advanceSeconds(2);
 
         assertPositions(10, 10, 10);
@@ -61,7 +64,9 @@ class PositionMirrorTest {
 
         mesh.restoreAll();
         assertThat(north.getStatus("harbor")).noneMatch(CheckpointStatus::initialImportComplete);
-        for (int step = 0; step < 1_000 && !north.getStatus("harbor").stream().allMatch(CheckpointStatus::initialImportComplete); step++) {
+        for (int step = 0;
+                step < 1_000 && !north.getStatus("harbor").stream().allMatch(CheckpointStatus::initialImportComplete);
+                step++) {
             mesh.simulation.advanceTime(Duration.ofMillis(10));
         }
 
@@ -100,12 +105,13 @@ class PositionMirrorTest {
         commitAndWait(north, 500);
         harbor.setEndOffset(ORIGIN, 300);
         mesh.advanceSeconds(2);
-        
-        assertThat(harbor.getStatus(ORIGIN)).anyMatch(status -> status.clampedPositionCount() == 1 && status.groupCount() == 1);
+
+        assertThat(harbor.getStatus(ORIGIN))
+                .anyMatch(status -> status.clampedPositionCount() == 1 && status.groupCount() == 1);
         commitAndWait(harbor, 300);
 
-assertPositions(500, 500, 300);
-harbor.setEndOffset(ORIGIN, 1_000);
+        assertPositions(500, 500, 300);
+        harbor.setEndOffset(ORIGIN, 1_000);
         commitAndWait(harbor, 400);
         assertThat(readClampedPosition().unclamped().offset()).isEqualTo(500);
         assertThat(readClampedPosition().committedOffset()).isEqualTo(400 + harbor.getShift(ORIGIN));
@@ -127,19 +133,20 @@ harbor.setEndOffset(ORIGIN, 1_000);
     }
 
     @Test
-void discardsTheUnclampedPositionAfterAResetBetweenItAndTheClamp() {
-harbor.setEndOffset(ORIGIN, 200);
-commitAndWait(north, 500);
-harbor.setEndOffset(ORIGIN, 400);
-harbor.coordinator.commitOffset(GROUP, harbor.getPartition(ORIGIN), new OffsetAndMetadata(300 + harbor.getShift(ORIGIN)));
-mesh.advanceSeconds(10);
+    void discardsTheUnclampedPositionAfterAResetBetweenItAndTheClamp() {
+        harbor.setEndOffset(ORIGIN, 200);
+        commitAndWait(north, 500);
+        harbor.setEndOffset(ORIGIN, 400);
+        harbor.coordinator.commitOffset(
+                GROUP, harbor.getPartition(ORIGIN), new OffsetAndMetadata(300 + harbor.getShift(ORIGIN)));
+        mesh.advanceSeconds(10);
 
-assertThat(readClampedPosition()).isNull();
-assertPositions(300, 300, 300);
-}
+        assertThat(readClampedPosition()).isNull();
+        assertPositions(300, 300, 300);
+    }
 
-@Test
-void activeGroupKeepsItsOwnPositionsAndGetsThoseOfOtherTopics() {
+    @Test
+    void activeGroupKeepsItsOwnPositionsAndGetsThoseOfOtherTopics() {
         east.joinGroup(GROUP, List.of("east"));
         east.commitPosition(GROUP, "east", 7);
         mesh.advanceSeconds(10);
@@ -247,8 +254,10 @@ void activeGroupKeepsItsOwnPositionsAndGetsThoseOfOtherTopics() {
 
     @Test
     void openTransactionSurvivesATakeoverAndDelaysNoOtherGroup() {
-        Consumer<Boolean> endTransaction = north.coordinator.commitInTransaction("other", north.getPartition(ORIGIN), new OffsetAndMetadata(40));
-        Consumer<Boolean> endOvertakenTransaction = north.coordinator.commitInTransaction(GROUP, north.getPartition(ORIGIN), new OffsetAndMetadata(900));
+        Consumer<Boolean> endTransaction =
+                north.coordinator.commitInTransaction("other", north.getPartition(ORIGIN), new OffsetAndMetadata(40));
+        Consumer<Boolean> endOvertakenTransaction =
+                north.coordinator.commitInTransaction(GROUP, north.getPartition(ORIGIN), new OffsetAndMetadata(900));
         commitAndWait(north, 110);
         assertPositions(110, 110, 110);
         assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(-1);
@@ -266,7 +275,8 @@ void activeGroupKeepsItsOwnPositionsAndGetsThoseOfOtherTopics() {
     @Test
     void rejectedGroupDelaysNoOtherAndIsRetried() {
         String deniedGroup = "billing-1";
-        assertThat(east.coordinator.getLog(GroupRecord.TOPIC, deniedGroup)).isSameAs(east.coordinator.getLog(GroupRecord.TOPIC, GROUP));
+        assertThat(east.coordinator.getLog(GroupRecord.TOPIC, deniedGroup))
+                .isSameAs(east.coordinator.getLog(GroupRecord.TOPIC, GROUP));
         east.coordinator.unauthorizedGroups.add(deniedGroup);
         north.commitPosition(deniedGroup, ORIGIN, 40);
         commitAndWait(north, 110);
@@ -282,7 +292,8 @@ void activeGroupKeepsItsOwnPositionsAndGetsThoseOfOtherTopics() {
 
     @Test
     void rewritesATranslationThatTheTargetLostInAPowerFailure() {
-        long durableEndOffset = east.coordinator.getLog(GroupRecord.TOPIC, GROUP).getEndOffset();
+        long durableEndOffset =
+                east.coordinator.getLog(GroupRecord.TOPIC, GROUP).getEndOffset();
         commitAndWait(north, 10);
         east.killWorkers();
         east.coordinator.truncateLog(GROUP, durableEndOffset);
@@ -337,12 +348,18 @@ void activeGroupKeepsItsOwnPositionsAndGetsThoseOfOtherTopics() {
     }
 
     private @Nullable ClampedPosition readClampedPosition() {
-        List<LogRecord> records = harbor.coordinator.getLog(ClampedPosition.TOPIC, GROUP).getRecordHistory();
+        List<LogRecord> records =
+                harbor.coordinator.getLog(ClampedPosition.TOPIC, GROUP).getRecordHistory();
         ByteBuffer value = records.get(records.size() - 1).value();
-        return value == null ? null : ClampedPosition.decodeValue(ByteString.copyFrom(value.duplicate()).toByteArray());
+        return value == null
+                ? null
+                : ClampedPosition.decodeValue(
+                        ByteString.copyFrom(value.duplicate()).toByteArray());
     }
 
     private void assertPositions(long atNorth, long atEast, long atHarbor) {
-        assertThat(mesh.sites).map(site -> site.fetchPosition(GROUP, ORIGIN)).containsExactly(atNorth, atEast, atHarbor);
+        assertThat(mesh.sites)
+                .map(site -> site.fetchPosition(GROUP, ORIGIN))
+                .containsExactly(atNorth, atEast, atHarbor);
     }
 }

@@ -1,22 +1,24 @@
 package io.sitemirror.worker.checkpoint;
 
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import io.sitemirror.worker.offsetsync.LocalPosition;
-import java.util.Map;
-import io.sitemirror.worker.offsetsync.OffsetTranslator;
-import io.sitemirror.client.OriginPosition;
-import java.util.Random;
-import io.sitemirror.worker.testing.Seeds;
-import io.sitemirror.worker.testing.SimulatedProcess;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.TopicPartition;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.testing.Seeds;
+import io.sitemirror.worker.testing.SimulatedProcess;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
 /** Runs the production classes of three sites under kills, pauses, cuts, lost requests, moves, rewinds and clock skew. */
 class PositionSimulationTest {
     @Test
@@ -26,7 +28,8 @@ class PositionSimulationTest {
 
     @Test
     void detectsRemovalOfClamping() {
-        assertThatThrownBy(() -> IntStream.range(0, 20).forEach(seed -> new Run(seed, UnclampedTranslator::new).runEpisodes()))
+        assertThatThrownBy(() ->
+                        IntStream.range(0, 20).forEach(seed -> new Run(seed, UnclampedTranslator::new).runEpisodes()))
                 .hasMessageContaining("points past the copy");
     }
 
@@ -39,7 +42,11 @@ class PositionSimulationTest {
         @Override
         public LocalPosition toLocal(TopicPartition partition, OriginPosition position) {
             long clampedOffset = delegate.toLocal(partition, position).offset();
-            return new LocalPosition(clampedOffset + position.offset() - toOrigin(partition, clampedOffset, -1).offset(), LocalPosition.Kind.EXACT);
+            return new LocalPosition(
+                    clampedOffset
+                            + position.offset()
+                            - toOrigin(partition, clampedOffset, -1).offset(),
+                    LocalPosition.Kind.EXACT);
         }
 
         @Override
@@ -59,7 +66,8 @@ class PositionSimulationTest {
             consumers.put("subscriber", new SimulatedConsumer("subscriber", mesh, drawSite(), true));
             consumers.put("assigner-a", new SimulatedConsumer("assigner-a", mesh, drawSite(), false));
             for (SimulatedSite site : mesh.sites) {
-                site.coordinator.listener = (commit, recordOffset, replacesOffset) -> consumers.get(commit.group()).checkTranslation(site, commit, recordOffset, replacesOffset);
+                site.coordinator.listener = (commit, recordOffset, replacesOffset) ->
+                        consumers.get(commit.group()).checkTranslation(site, commit, recordOffset, replacesOffset);
             }
         }
 
@@ -83,7 +91,10 @@ class PositionSimulationTest {
                 darkSite.stopSite();
             }
             for (SimulatedConsumer consumer : consumers.values()) {
-                SimulatedSite target = Stream.generate(this::drawSite).filter(site -> !site.equals(darkSite)).findFirst().orElseThrow();
+                SimulatedSite target = Stream.generate(this::drawSite)
+                        .filter(site -> !site.equals(darkSite))
+                        .findFirst()
+                        .orElseThrow();
                 consumer.moveTo(target, consumer.getSite().equals(darkSite));
             }
             runFaultySteps(true);
@@ -148,7 +159,8 @@ class PositionSimulationTest {
             origin.setEndOffset(origin.name, endOffset);
             for (SimulatedSite site : mesh.sites) {
                 if (mesh.isConnected(origin, site)) {
-                    site.setEndOffset(origin.name, Math.min(endOffset, site.getEndOffset(origin.name) + random.nextInt(10)));
+                    site.setEndOffset(
+                            origin.name, Math.min(endOffset, site.getEndOffset(origin.name) + random.nextInt(10)));
                 }
             }
         }

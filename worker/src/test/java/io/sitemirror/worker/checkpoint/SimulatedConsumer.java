@@ -1,14 +1,16 @@
 package io.sitemirror.worker.checkpoint;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
 /** One group that reads the {@code orders} of all sites, at one site at a time, and checks P4 against its history. */
 final class SimulatedConsumer {
     private final String group;
@@ -46,7 +48,9 @@ final class SimulatedConsumer {
     }
 
     void expireMembers() {
-        mesh.sites.stream().filter(other -> usesMembership && !other.equals(site)).forEach(other -> other.leaveGroup(group));
+        mesh.sites.stream()
+                .filter(other -> usesMembership && !other.equals(site))
+                .forEach(other -> other.leaveGroup(group));
     }
 
     /** Processes between {@code minCount} and 20 more records of each partition, if available, and commits. */
@@ -54,7 +58,8 @@ final class SimulatedConsumer {
         if (positions.isEmpty() && site.coordinator.isStable(group)) {
             SimulatedMesh.SITE_NAMES.forEach(origin -> positions.put(origin, fetchStartPosition(origin)));
         }
-        positions.replaceAll((origin, position) -> Math.min(site.getEndOffset(origin), position + Math.max(minCount, mesh.random.nextInt(30) - 10)));
+        positions.replaceAll((origin, position) ->
+                Math.min(site.getEndOffset(origin), position + Math.max(minCount, mesh.random.nextInt(30) - 10)));
         positions.forEach(this::commitPosition);
     }
 
@@ -64,14 +69,16 @@ final class SimulatedConsumer {
     }
 
     /** P4, and that an active group keeps its own positions. */
-    void checkTranslation(SimulatedSite target, GroupRecord.OffsetCommit commit, long recordOffset, boolean replacesOffset) {
+    void checkTranslation(
+            SimulatedSite target, GroupRecord.OffsetCommit commit, long recordOffset, boolean replacesOffset) {
         String origin = target.getOrigin(commit.partition());
         long position = commit.offset() - target.getShift(origin);
         if (position > target.getEndOffset(origin)) {
             throw new AssertionError("P4: " + commit + " at " + target.name + " points past the copy");
         }
         if (position > validCommits.get(origin).last()) {
-            throw new AssertionError("P4: " + commit + " at " + target.name + " skips records after " + validCommits.get(origin).last());
+            throw new AssertionError("P4: " + commit + " at " + target.name + " skips records after "
+                    + validCommits.get(origin).last());
         }
         if (target.equals(site) && replacesOffset && recordOffset > joinOffset) {
             throw new AssertionError(commit + " replaces an offset of the active group at " + target.name);
@@ -82,11 +89,13 @@ final class SimulatedConsumer {
     void checkFreshness() {
         latestCommits.forEach((origin, latest) -> {
             for (SimulatedSite target : mesh.sites) {
-if (target.equals(site) && usesMembership && positions.isEmpty()) {
-// Members that have not committed yet keep the offsets that they found.
-continue;
-}
-                assertThat(target.fetchPosition(group, origin)).as("P5: %s, origin %s, at %s, consuming at %s", group, origin, target.name, site.name).isIn(latest);
+                if (target.equals(site) && usesMembership && positions.isEmpty()) {
+                    // Members that have not committed yet keep the offsets that they found.
+                    continue;
+                }
+                assertThat(target.fetchPosition(group, origin))
+                        .as("P5: %s, origin %s, at %s, consuming at %s", group, origin, target.name, site.name)
+                        .isIn(latest);
             }
             validCommits.get(origin).retainAll(latest);
         });
@@ -107,7 +116,9 @@ continue;
             return 0;
         }
         long position = site.fetchPosition(group, origin);
-        assertThat(position).as("P4: start of %s, origin %s, at %s", group, origin, site.name).isBetween(0L, validCommits.get(origin).last());
+        assertThat(position)
+                .as("P4: start of %s, origin %s, at %s", group, origin, site.name)
+                .isBetween(0L, validCommits.get(origin).last());
         return position;
     }
 
@@ -122,7 +133,11 @@ continue;
             return;
         }
         long offset = position + site.getShift(origin);
-        site.coordinator.commitInTransaction(group, site.getPartition(origin), new OffsetAndMetadata(offset)).accept(true);
-        site.coordinator.commitInTransaction(group, site.getPartition(origin), new OffsetAndMetadata(offset + 1)).accept(false);
+        site.coordinator
+                .commitInTransaction(group, site.getPartition(origin), new OffsetAndMetadata(offset))
+                .accept(true);
+        site.coordinator
+                .commitInTransaction(group, site.getPartition(origin), new OffsetAndMetadata(offset + 1))
+                .accept(false);
     }
 }

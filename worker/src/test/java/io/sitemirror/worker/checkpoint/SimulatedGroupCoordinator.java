@@ -1,32 +1,32 @@
 package io.sitemirror.worker.checkpoint;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import io.sitemirror.client.ClampedPosition;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.kafka.group.GroupRecordDecoder;
 import io.sitemirror.worker.kafka.group.GroupWriter;
-import java.util.HashMap;
-import java.util.HashSet;
-import org.apache.kafka.common.KafkaException;
-import java.util.List;
-import io.sitemirror.worker.kafka.fetch.LogBatch;
-import io.sitemirror.worker.kafka.fetch.LogRecord;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.runtime.Scheduler;
-import java.util.Set;
 import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.testing.SimulatedLog;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /** The group coordinators of one simulated cluster. They materialize offsets from the log, as brokers do. */
 final class SimulatedGroupCoordinator {
@@ -47,6 +47,7 @@ final class SimulatedGroupCoordinator {
 
     private final Map<Key, Entry> offsets = new HashMap<>();
     private final Map<Long, Map<Key, Entry>> openTransactions = new HashMap<>();
+    private final Set<ProducerIdentity> pendingVerifications = new HashSet<>();
     private final SimulatedCluster cluster;
     private final Scheduler clock;
     private final long[] readOffsets;
@@ -56,7 +57,8 @@ final class SimulatedGroupCoordinator {
         this.cluster = cluster;
         this.clock = clock;
         readOffsets = new long[shardCount];
-        Stream.of(GroupRecord.TOPIC, ShardId.STATE_TOPIC, ClampedPosition.TOPIC).forEach(topic -> cluster.createTopic(topic, shardCount));
+        Stream.of(GroupRecord.TOPIC, ShardId.STATE_TOPIC, ClampedPosition.TOPIC)
+                .forEach(topic -> cluster.createTopic(topic, shardCount));
     }
 
     SimulatedLog getLog(String topic, String group) {
@@ -78,7 +80,8 @@ final class SimulatedGroupCoordinator {
 
     /** Completes a rebalance, and returns the offset of its record. */
     long setSubscribedTopics(String group, List<String> topics) {
-        return getLog(GroupRecord.TOPIC, group).appendRecords(List.of(CoordinatorRecords.createClassicGroup(group, topics, 3)));
+        return getLog(GroupRecord.TOPIC, group)
+                .appendRecords(List.of(CoordinatorRecords.createClassicGroup(group, topics, 3)));
     }
 
     GroupRecord.@Nullable OffsetCommit fetchOffset(String group, TopicPartition partition) {
@@ -89,7 +92,9 @@ final class SimulatedGroupCoordinator {
 
     boolean isStable(String group) {
         readLogs();
-        return openTransactions.values().stream().flatMap(entries -> entries.keySet().stream()).noneMatch(key -> key.group().equals(group));
+        return openTransactions.values().stream()
+                .flatMap(entries -> entries.keySet().stream())
+                .noneMatch(key -> key.group().equals(group));
     }
 
     void truncateLog(String group, long offset) {
@@ -110,29 +115,62 @@ final class SimulatedGroupCoordinator {
     GroupWriter createWriter(Scheduler process) {
         return new GroupWriter() {
             @Override
-            public void commitOffsets(ProducerIdentity producer, String routingGroup, String group, Map<TopicPartition, OffsetAndMetadata> commits,
-                    Consumer<Map<TopicPartition, KafkaException>> onResult, Consumer<KafkaException> onFailure) {
+            public void commitOffsets(
+                    ProducerIdentity producer,
+                    String routingGroup,
+                    String group,
+                    Map<TopicPartition, OffsetAndMetadata> commits,
+                    Consumer<Map<TopicPartition, KafkaException>> onResult,
+                    Consumer<KafkaException> onFailure) {
+                readLogs();
+                boolean verified = openTransactions.containsKey(producer.producerId());
+                if (!verified && !pendingVerifications.add(producer)) {
+                    process.execute(() -> onFailure.accept(new KafkaException("Another verification is pending")));
+                    return;
+                }
                 cluster.sendRequest(process, () -> appendTranslations(producer, group, commits), onResult, onFailure);
             }
 
             @Override
-            public void appendRecords(ProducerIdentity producer, TopicPartition partition, int baseSequence, List<KeyValue> records,
-                    Consumer<Integer> onSuccess, Consumer<KafkaException> onFailure) {
+            public void appendRecords(
+                    ProducerIdentity producer,
+                    TopicPartition partition,
+                    int baseSequence,
+                    List<KeyValue> records,
+                    Consumer<Integer> onSuccess,
+                    Consumer<KafkaException> onFailure) {
                 List<LogRecord> batch = records.stream()
-                        .map(record -> new LogRecord(0, 0, ByteBuffer.wrap(record.key()), record.value() == null ? null : ByteBuffer.wrap(record.value()), new Header[0])).toList();
-                cluster.sendRequest(process, () -> cluster.getLog(partition).appendTransactionalRecords(producer, batch),
-                        offset -> onSuccess.accept(baseSequence + batch.size()), onFailure);
+                        .map(record -> new LogRecord(
+                                0,
+                                0,
+                                ByteBuffer.wrap(record.key()),
+                                record.value() == null ? null : ByteBuffer.wrap(record.value()),
+                                new Header[0]))
+                        .toList();
+                cluster.sendRequest(
+                        process,
+                        () -> cluster.getLog(partition).appendTransactionalRecords(producer, batch),
+                        offset -> onSuccess.accept(baseSequence + batch.size()),
+                        onFailure);
             }
         };
     }
 
-    private Map<TopicPartition, KafkaException> appendTranslations(ProducerIdentity producer, String group, Map<TopicPartition, OffsetAndMetadata> commits) {
+    private Map<TopicPartition, KafkaException> appendTranslations(
+            ProducerIdentity producer, String group, Map<TopicPartition, OffsetAndMetadata> commits) {
+        pendingVerifications.remove(producer);
         if (unauthorizedGroups.contains(group)) {
-            return commits.keySet().stream().collect(Collectors.toMap(partition -> partition, partition -> new GroupAuthorizationException(group)));
+            return commits.keySet().stream()
+                    .collect(Collectors.toMap(
+                            partition -> partition, partition -> new GroupAuthorizationException(group)));
         }
         beforeTranslation.run();
-        getLog(GroupRecord.TOPIC, group).appendTransactionalRecords(producer,
-                commits.entrySet().stream().map(entry -> createCommit(group, entry.getKey(), entry.getValue())).toList());
+        getLog(GroupRecord.TOPIC, group)
+                .appendTransactionalRecords(
+                        producer,
+                        commits.entrySet().stream()
+                                .map(entry -> createCommit(group, entry.getKey(), entry.getValue()))
+                                .toList());
         return Map.of();
     }
 
@@ -156,7 +194,9 @@ final class SimulatedGroupCoordinator {
         for (LogRecord record : batch.readRecords()) {
             GroupRecord content = GroupRecordDecoder.decode(record.key(), record.value());
             if (content instanceof GroupRecord.OffsetCommit commit) {
-                Map<Key, Entry> entries = batch.kind() == LogBatch.Kind.TRANSACTIONAL ? openTransactions.computeIfAbsent(batch.producerId(), id -> new HashMap<>()) : offsets;
+                Map<Key, Entry> entries = batch.kind() == LogBatch.Kind.TRANSACTIONAL
+                        ? openTransactions.computeIfAbsent(batch.producerId(), id -> new HashMap<>())
+                        : offsets;
                 entries.put(new Key(commit.group(), commit.partition()), new Entry(commit, record.offset()));
             } else if (content instanceof GroupRecord.OffsetRemoval removal) {
                 offsets.remove(new Key(removal.group(), removal.partition()));

@@ -1,20 +1,21 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.testing.ManualScheduler;
+import io.sitemirror.worker.testing.SimulatedNetwork;
+import io.sitemirror.worker.testing.TestConfigs;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import io.sitemirror.worker.testing.ManualScheduler;
 import java.util.Map;
-import io.sitemirror.worker.config.MirrorConfig;
-import io.sitemirror.worker.runtime.ObservableValue;
-import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import java.util.Random;
 import java.util.Set;
-import io.sitemirror.worker.testing.SimulatedNetwork;
-import io.sitemirror.worker.coordination.SiteAssignment;
-import io.sitemirror.worker.testing.TestConfigs;
 import java.util.function.UnaryOperator;
+
 /** Three {@link SimulatedSite}s in virtual time. Assignments follow failures, and reach other sites, with random delays. */
 final class SimulatedMesh {
     static final List<String> SITE_NAMES = List.of("north", "east", "harbor");
@@ -70,10 +71,15 @@ final class SimulatedMesh {
     private void publishAssignments() {
         for (SimulatedSite site : sites) {
             SiteAssignment assignment = site.createAssignment();
-            sites.stream().filter(observer -> assignment != null && isConnected(site, observer)).flatMap(observer -> observer.workers.stream())
-                    .filter(worker -> worker.isAlive() && !assignment.equals(worker.membership.getAssignments().get().get(site.name)))
+            sites.stream()
+                    .filter(observer -> assignment != null && isConnected(site, observer))
+                    .flatMap(observer -> observer.workers.stream())
+                    .filter(worker -> worker.isAlive()
+                            && !assignment.equals(
+                                    worker.membership.getAssignments().get().get(site.name)))
                     .forEach(worker -> worker.process.schedule(Duration.ofMillis(random.nextInt(500)), () -> {
-                        Map<String, SiteAssignment> known = new HashMap<>(worker.membership.getAssignments().get());
+                        Map<String, SiteAssignment> known =
+                                new HashMap<>(worker.membership.getAssignments().get());
                         known.put(site.name, assignment);
                         worker.membership.getAssignments().set(known);
                     }));

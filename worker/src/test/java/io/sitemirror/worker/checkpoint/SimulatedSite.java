@@ -1,35 +1,36 @@
 package io.sitemirror.worker.checkpoint;
 
-import java.util.Optional;
-import java.util.ArrayList;
-import io.sitemirror.worker.status.CheckpointStatus;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.sitemirror.worker.kafka.group.GroupRecord;
-import java.util.HashMap;
-import io.sitemirror.worker.config.HostPort;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.sitemirror.worker.offsetsync.LocalPosition;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.sitemirror.worker.runtime.ObservableValue;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
-import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.testing.SimulatedProcess;
-import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.testing.StaticMembership;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import io.sitemirror.worker.coordination.WorkerInfo;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One site with two workers that run the production classes. Every site has the topic {@code orders} with one
  * partition. A copy's offsets are those of its origin plus a constant, so that an untranslated offset is always wrong.
@@ -49,9 +50,20 @@ final class SimulatedSite {
         Worker(int index) {
             WorkerInfo self = new WorkerInfo(new HostPort(name, index + 1), mesh.random.nextLong());
             membership = new StaticMembership(name, self);
-            ShardContext context = new ShardContext(process, cluster.createLogReader(process), cluster.createTransactionClient(process),
-                    coordinator.createWriter(process), mesh.translatorDecorator.apply(this), problems);
-            mirror = new PositionMirror(name, context, mesh.network.addWorker(name, self.address(), process), membership, mesh.config, catalog);
+            ShardContext context = new ShardContext(
+                    process,
+                    cluster.createLogReader(process),
+                    cluster.createTransactionClient(process),
+                    coordinator.createWriter(process),
+                    mesh.translatorDecorator.apply(this),
+                    problems);
+            mirror = new PositionMirror(
+                    name,
+                    context,
+                    mesh.network.addWorker(name, self.address(), process),
+                    membership,
+                    mesh.config,
+                    catalog);
             mirror.start();
             mirror.enableShards();
         }
@@ -74,7 +86,9 @@ final class SimulatedSite {
                 return new LocalPosition(startOffset + getShift(origin), LocalPosition.Kind.RAISED);
             }
             long offset = Math.min(position.offset(), endOffsets.get(origin));
-            return new LocalPosition(offset + getShift(origin), offset < position.offset() ? LocalPosition.Kind.CLAMPED : LocalPosition.Kind.EXACT);
+            return new LocalPosition(
+                    offset + getShift(origin),
+                    offset < position.offset() ? LocalPosition.Kind.CLAMPED : LocalPosition.Kind.EXACT);
         }
 
         @Override
@@ -103,14 +117,19 @@ final class SimulatedSite {
         clockSkew = Duration.ofHours(mesh.random.nextInt(3) - 1);
         shardCount = 1 + mesh.random.nextInt(2);
         cluster = new SimulatedCluster(mesh.simulation, mesh.random);
-        coordinator = new SimulatedGroupCoordinator(cluster, new SimulatedProcess(mesh.simulation, clockSkew), shardCount);
+        coordinator =
+                new SimulatedGroupCoordinator(cluster, new SimulatedProcess(mesh.simulation, clockSkew), shardCount);
         Map<String, RemoteTopic> copies = new HashMap<>();
         for (String origin : SimulatedMesh.SITE_NAMES) {
             endOffsets.put(origin, 0L);
             String topic = getPartition(origin).topic();
-            copies.put(topic, new RemoteTopic(new OriginTopic(origin, TOPIC, TOPIC_ID, 1, Map.of()), topic, TOPIC_ID, 1, 1 << 20, true));
+            copies.put(
+                    topic,
+                    new RemoteTopic(
+                            new OriginTopic(origin, TOPIC, TOPIC_ID, 1, Map.of()), topic, TOPIC_ID, 1, 1 << 20, true));
         }
-        catalog = new ObservableValue<>(new TopicCatalog(true, Map.of(TOPIC, copies.remove(TOPIC).origin()), copies, Map.of()));
+        catalog = new ObservableValue<>(
+                new TopicCatalog(true, Map.of(TOPIC, copies.remove(TOPIC).origin()), copies, Map.of()));
         workers.addAll(List.of(new Worker(0), new Worker(1)));
     }
 
@@ -119,7 +138,9 @@ final class SimulatedSite {
     }
 
     String getOrigin(TopicPartition partition) {
-        return partition.topic().equals(TOPIC) ? name : partition.topic().substring(0, partition.topic().indexOf('.'));
+        return partition.topic().equals(TOPIC)
+                ? name
+                : partition.topic().substring(0, partition.topic().indexOf('.'));
     }
 
     long getShift(String origin) {
@@ -137,7 +158,10 @@ final class SimulatedSite {
     }
 
     void commitPosition(String group, String origin, long originOffset) {
-        coordinator.commitOffset(group, getPartition(origin), new OffsetAndMetadata(originOffset + getShift(origin), Optional.of(0), ""));
+        coordinator.commitOffset(
+                group,
+                getPartition(origin),
+                new OffsetAndMetadata(originOffset + getShift(origin), Optional.of(0), ""));
     }
 
     /** Returns the origin offset at which a consumer would start here, or -1. */
@@ -147,7 +171,9 @@ final class SimulatedSite {
     }
 
     long joinGroup(String group, List<String> origins) {
-        return coordinator.setSubscribedTopics(group, origins.stream().map(origin -> getPartition(origin).topic()).toList());
+        return coordinator.setSubscribedTopics(
+                group,
+                origins.stream().map(origin -> getPartition(origin).topic()).toList());
     }
 
     void leaveGroup(String group) {
@@ -155,10 +181,24 @@ final class SimulatedSite {
     }
 
     /** Returns the assignment among the workers that are alive, or null if there are none. */
-    @Nullable SiteAssignment createAssignment() {
-        List<WorkerInfo> alive = workers.stream().filter(Worker::isAlive).map(worker -> worker.membership.getSelf()).toList();
-        return alive.isEmpty() ? null : new SiteAssignment(name, 1, alive, alive.get(0), List.of(), Map.of(),
-                IntStream.range(0, shardCount).mapToObj(index -> alive.get(index % alive.size())).toList());
+    @Nullable
+    SiteAssignment createAssignment() {
+        List<WorkerInfo> alive = workers.stream()
+                .filter(Worker::isAlive)
+                .map(worker -> worker.membership.getSelf())
+                .toList();
+        return alive.isEmpty()
+                ? null
+                : new SiteAssignment(
+                        name,
+                        1,
+                        alive,
+                        alive.get(0),
+                        List.of(),
+                        Map.of(),
+                        IntStream.range(0, shardCount)
+                                .mapToObj(index -> alive.get(index % alive.size()))
+                                .toList());
     }
 
     void killWorkers() {
@@ -168,7 +208,9 @@ final class SimulatedSite {
     /** Kills the workers and restarts the coordinators. */
     void stopSite() {
         killWorkers();
-        IntStream.range(0, shardCount).forEach(index -> cluster.getLog(new TopicPartition(GroupRecord.TOPIC, index)).electLeader());
+        IntStream.range(0, shardCount)
+                .forEach(index -> cluster.getLog(new TopicPartition(GroupRecord.TOPIC, index))
+                        .electLeader());
     }
 
     /** Resumes paused workers and replaces killed ones. */
@@ -182,18 +224,26 @@ final class SimulatedSite {
     }
 
     List<String> getProblemKinds() {
-        return workers.stream().flatMap(worker -> worker.problems.getProblems().stream()).map(Problem::kind).toList();
+        return workers.stream()
+                .flatMap(worker -> worker.problems.getProblems().stream())
+                .map(Problem::kind)
+                .toList();
     }
 
     List<CheckpointStatus> getStatus(String source) {
-        return workers.stream().flatMap(worker -> worker.mirror.getStatus().stream()).filter(status -> status.source().equals(source)).toList();
+        return workers.stream()
+                .flatMap(worker -> worker.mirror.getStatus().stream())
+                .filter(status -> status.source().equals(source))
+                .toList();
     }
 
     /** Does what {@code failover} asks of the position owners. */
     void resolveConflicts(String group) {
         for (Worker worker : workers) {
-            worker.mirror.getRunningShards().stream().filter(shard -> shard.state.groups.containsKey(group))
-                    .forEach(shard -> shard.state.groups.get(group).positions.values().forEach(shard.state::resolveConflict));
+            worker.mirror.getRunningShards().stream()
+                    .filter(shard -> shard.state.groups.containsKey(group))
+                    .forEach(shard ->
+                            shard.state.groups.get(group).positions.values().forEach(shard.state::resolveConflict));
         }
     }
 }

@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.TopicMetadata;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +42,7 @@ public final class BrokerGroupWriter implements GroupWriter {
     private static final int CONNECTION_COUNT = 16;
 
     private static final int FIRST_CONNECTION_INDEX = 40;
-    private static final Duration METADATA_POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration RETRY_BACKOFF = Duration.ofMillis(20);
     private static final Set<Errors> REJECTIONS = EnumSet.of(
             Errors.GROUP_AUTHORIZATION_FAILED,
             Errors.TOPIC_AUTHORIZATION_FAILED,
@@ -53,6 +54,12 @@ public final class BrokerGroupWriter implements GroupWriter {
             Errors.ILLEGAL_GENERATION,
             Errors.UNKNOWN_MEMBER_ID,
             Errors.UNKNOWN_SERVER_ERROR);
+
+    /** Errors after which nothing was written, so that a retry needs no new epoch. */
+    private static final Set<Errors> TRANSIENT_REJECTIONS =
+            EnumSet.of(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.CONCURRENT_TRANSACTIONS);
+
+    private static final int MAX_RETRY_COUNT = 100;
 
     private final KafkaEventLoop eventLoop;
     private final BrokerClient brokers;
@@ -87,13 +94,7 @@ public final class BrokerGroupWriter implements GroupWriter {
                 .setProducerEpoch(producer.epoch())
                 .setGroupId(group)
                 .setTopics(List.copyOf(topics.values()));
-        coordinators.send(
-                routingGroup,
-                selectConnection(),
-                TxnOffsetCommitRequest.Builder.forTopicNames(data, false),
-                brokers.getRequestTimeoutMs(),
-                (TxnOffsetCommitResponse response) -> reportCommitResult(response, onResult, onFailure),
-                onFailure);
+        sendCommit(routingGroup, data, MAX_RETRY_COUNT, onResult, onFailure);
     }
 
     @Override
@@ -140,6 +141,30 @@ public final class BrokerGroupWriter implements GroupWriter {
                 onFailure);
     }
 
+    private void sendCommit(
+            String routingGroup,
+            TxnOffsetCommitRequestData data,
+            int retryCount,
+            Consumer<Map<TopicPartition, KafkaException>> onResult,
+            Consumer<KafkaException> onFailure) {
+        coordinators.send(
+                routingGroup,
+                selectConnection(),
+                TxnOffsetCommitRequest.Builder.forTopicNames(data, false),
+                brokers.getRequestTimeoutMs(),
+                (TxnOffsetCommitResponse response) -> {
+                    if (retryCount > 0
+                            && !Collections.disjoint(response.errorCounts().keySet(), TRANSIENT_REJECTIONS)) {
+                        eventLoop.schedule(
+                                RETRY_BACKOFF,
+                                () -> sendCommit(routingGroup, data, retryCount - 1, onResult, onFailure));
+                    } else {
+                        reportCommitResult(response, onResult, onFailure);
+                    }
+                },
+                onFailure);
+    }
+
     private void findLeader(
             TopicPartition partition, long deadlineNanos, Consumer<Node> onLeader, Consumer<KafkaException> onFailure) {
         TopicMetadata metadata = brokers.getMetadata();
@@ -151,7 +176,7 @@ public final class BrokerGroupWriter implements GroupWriter {
             onFailure.accept(Errors.LEADER_NOT_AVAILABLE.exception(partition + " has no leader"));
         } else {
             metadata.requestUpdate(false);
-            eventLoop.schedule(METADATA_POLL_INTERVAL, () -> findLeader(partition, deadlineNanos, onLeader, onFailure));
+            eventLoop.schedule(RETRY_BACKOFF, () -> findLeader(partition, deadlineNanos, onLeader, onFailure));
         }
     }
 

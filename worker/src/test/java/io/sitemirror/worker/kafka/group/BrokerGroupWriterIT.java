@@ -1,49 +1,49 @@
 package io.sitemirror.worker.kafka.group;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.sitemirror.worker.kafka.BrokerTransactionClient;
-import java.nio.ByteBuffer;
-import io.sitemirror.client.ClampedPosition;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.sitemirror.worker.testing.EmbeddedKafka;
-import java.util.HashMap;
-import io.sitemirror.worker.topic.InternalTopics;
-import io.sitemirror.worker.kafka.KafkaClients;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import io.sitemirror.worker.kafka.KafkaEventLoop;
-import org.apache.kafka.common.KafkaException;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
-import io.sitemirror.worker.runtime.ObservableValue;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import io.sitemirror.client.OriginPosition;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.regex.Pattern;
-import io.sitemirror.client.PositionLookup;
-import io.sitemirror.worker.status.ProblemRegistry;
-import io.sitemirror.worker.kafka.ProducerIdentity;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import io.sitemirror.worker.testing.TestConfigs;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.TopicPartition;
-import io.sitemirror.worker.kafka.TransactionClient;
-import org.apache.kafka.common.Uuid;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.client.PositionLookup;
+import io.sitemirror.worker.kafka.BrokerTransactionClient;
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.TransactionClient;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.InternalTopics;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the writer, the decoder and the client's lookup against a real broker and real consumers. */
 class BrokerGroupWriterIT {
@@ -59,7 +59,9 @@ class BrokerGroupWriterIT {
 
     @BeforeEach
     void createTopic() throws Exception {
-        admin.createTopics(List.of(new NewTopic(partition.topic(), 2, (short) 1))).all().get();
+        admin.createTopics(List.of(new NewTopic(partition.topic(), 2, (short) 1)))
+                .all()
+                .get();
         await().atMost(TIMEOUT).until(() -> admin.listTopics().names().get().contains(partition.topic()));
     }
 
@@ -72,80 +74,123 @@ class BrokerGroupWriterIT {
     @ParameterizedTest
     @ValueSource(strings = {"classic", "consumer"})
     void commitsForAGroupWithMembersAndDecodesItsLifeCycle(String protocol) throws Exception {
-        try (KafkaConsumer<ByteBuffer, ByteBuffer> member = createConsumer(Map.of("group.id", group, "group.protocol", protocol))) {
+        try (KafkaConsumer<ByteBuffer, ByteBuffer> member =
+                createConsumer(Map.of("group.id", group, "group.protocol", protocol))) {
             if (protocol.equals("classic")) {
                 member.subscribe(Pattern.compile(partition.topic()));
             } else {
                 member.subscribe(new SubscriptionPattern(partition.topic()));
             }
-            await().atMost(TIMEOUT).pollInSameThread().until(() -> member.poll(Duration.ofMillis(50)).isEmpty() && !member.assignment().isEmpty());
+            await().atMost(TIMEOUT)
+                    .pollInSameThread()
+                    .until(() -> member.poll(Duration.ofMillis(50)).isEmpty()
+                            && !member.assignment().isEmpty());
             ProducerIdentity producer = beginTransaction();
             TopicPartition other = new TopicPartition(partition.topic(), 1);
-            assertThat(commitOffsets(producer, Map.of(partition, new OffsetAndMetadata(5, "metadata"), other, new OffsetAndMetadata(6, "x".repeat(5_000)))))
-                    .containsOnlyKeys(other).extractingByKey(other).isInstanceOf(OffsetMetadataTooLarge.class);
+            assertThat(commitOffsets(
+                            producer,
+                            Map.of(
+                                    partition,
+                                    new OffsetAndMetadata(5, "metadata"),
+                                    other,
+                                    new OffsetAndMetadata(6, "x".repeat(5_000)))))
+                    .containsOnlyKeys(other)
+                    .extractingByKey(other)
+                    .isInstanceOf(OffsetMetadataTooLarge.class);
             commitTransaction(producer);
 
-            assertThat(member.committed(Set.of(partition))).containsEntry(partition, new OffsetAndMetadata(5, "metadata"));
-            assertThat(readSubscriptions()).anyMatch(Subscription::hasMembers).anyMatch(part -> part.topics().equals(Set.of(partition.topic())));
+            assertThat(member.committed(Set.of(partition)))
+                    .containsEntry(partition, new OffsetAndMetadata(5, "metadata"));
+            assertThat(readSubscriptions())
+                    .anyMatch(Subscription::hasMembers)
+                    .anyMatch(part -> part.topics().equals(Set.of(partition.topic())));
         }
         await().atMost(TIMEOUT).until(() -> readSubscriptions().stream().noneMatch(Subscription::hasMembers));
         admin.deleteConsumerGroups(List.of(group)).all().get();
 
-        assertThat(readGroupRecords()).containsSubsequence(new GroupRecord.OffsetCommit(group, partition, 5, -1, "metadata"), new GroupRecord.OffsetRemoval(group, partition));
+        assertThat(readGroupRecords())
+                .containsSubsequence(
+                        new GroupRecord.OffsetCommit(group, partition, 5, -1, "metadata"),
+                        new GroupRecord.OffsetRemoval(group, partition));
         assertThat(readSubscriptions()).isEmpty();
     }
 
     @Test
     void fencedTranslatorCommitsNothing() throws Exception {
         ProducerIdentity zombie = beginTransaction();
-        assertThat(commitOffsets(zombie, Map.of(partition, new OffsetAndMetadata(5)))).isEmpty();
+        assertThat(commitOffsets(zombie, Map.of(partition, new OffsetAndMetadata(5))))
+                .isEmpty();
         commitTransaction(beginTransaction());
 
-        assertThatThrownBy(() -> commitOffsets(zombie, Map.of(partition, new OffsetAndMetadata(6)))).hasCauseInstanceOf(KafkaException.class);
+        assertThatThrownBy(() -> commitOffsets(zombie, Map.of(partition, new OffsetAndMetadata(6))))
+                .hasCauseInstanceOf(KafkaException.class);
         assertThatThrownBy(() -> commitTransaction(zombie)).hasCauseInstanceOf(KafkaException.class);
-        assertThat(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get()).isEmpty();
+        assertThat(admin.listConsumerGroupOffsets(group)
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .isEmpty();
     }
 
     @Test
     void lookupReadsOnlyTheCommittedRecordsOfItsGroup() throws Exception {
         int partitionCount;
-        try (InternalTopics topics = new InternalTopics(admin, new ObservableValue<>(TestConfigs.createThreeSites("")), new ProblemRegistry())) {
-            partitionCount = topics.ensureTopic(ClampedPosition.TOPIC, 1, Map.of()).get().partitions().size();
+        try (InternalTopics topics = new InternalTopics(
+                admin, new ObservableValue<>(TestConfigs.createThreeSites("")), new ProblemRegistry())) {
+            partitionCount = topics.ensureTopic(ClampedPosition.TOPIC, 1, Map.of())
+                    .get()
+                    .partitions()
+                    .size();
         }
-        TopicPartition target = new TopicPartition(ClampedPosition.TOPIC, ClampedPosition.getGroupPartition(group, partitionCount));
+        TopicPartition target =
+                new TopicPartition(ClampedPosition.TOPIC, ClampedPosition.getGroupPartition(group, partitionCount));
         ClampedPosition position = new ClampedPosition(new OriginPosition(Uuid.randomUuid(), 3, 100), 80);
         byte[] removedKey = ClampedPosition.encodeKey(group, new TopicPartition("removed", 1));
         List<GroupWriter.KeyValue> records = List.of(
                 new GroupWriter.KeyValue(ClampedPosition.encodeKey(group, partition), position.encodeValue()),
-                new GroupWriter.KeyValue(ClampedPosition.encodeKey(group + "2", new TopicPartition("other", 0)), position.encodeValue()),
-                new GroupWriter.KeyValue(removedKey, position.encodeValue()), new GroupWriter.KeyValue(removedKey, null));
+                new GroupWriter.KeyValue(
+                        ClampedPosition.encodeKey(group + "2", new TopicPartition("other", 0)), position.encodeValue()),
+                new GroupWriter.KeyValue(removedKey, position.encodeValue()),
+                new GroupWriter.KeyValue(removedKey, null));
         ProducerIdentity producer = beginTransaction();
         await().atMost(TIMEOUT).until(() -> addPartition(producer, target).isEmpty());
-Integer nextSequence = runOnEventLoop(result -> writer.appendRecords(producer, target, 0, records, result::complete, result::completeExceptionally));
+        Integer nextSequence = runOnEventLoop(result ->
+                writer.appendRecords(producer, target, 0, records, result::complete, result::completeExceptionally));
 
         assertThat(nextSequence).isEqualTo(records.size());
         try (PositionLookup lookup = new PositionLookup(kafka.getClientProperties(), group)) {
             assertThat(lookup.readPositions(TIMEOUT)).isEmpty();
             commitTransaction(producer);
-            await().atMost(TIMEOUT).pollInSameThread().untilAsserted(() -> assertThat(lookup.readPositions(TIMEOUT)).isEqualTo(Map.of(partition, position)));
+            await().atMost(TIMEOUT)
+                    .pollInSameThread()
+                    .untilAsserted(
+                            () -> assertThat(lookup.readPositions(TIMEOUT)).isEqualTo(Map.of(partition, position)));
         }
     }
 
     private ProducerIdentity beginTransaction() throws Exception {
-        return runOnEventLoop(result -> transactions.initProducer(group, TIMEOUT,
-                producer -> transactions.addOffsets(producer, group, () -> result.complete(producer), result::completeExceptionally), result::completeExceptionally));
+        return runOnEventLoop(result -> transactions.initProducer(
+                group,
+                TIMEOUT,
+                producer -> transactions.addOffsets(
+                        producer, group, () -> result.complete(producer), result::completeExceptionally),
+                result::completeExceptionally));
     }
 
-    private Map<TopicPartition, KafkaException> commitOffsets(ProducerIdentity producer, Map<TopicPartition, OffsetAndMetadata> offsets) throws Exception {
-        return runOnEventLoop(result -> writer.commitOffsets(producer, group, group, offsets, result::complete, result::completeExceptionally));
+    private Map<TopicPartition, KafkaException> commitOffsets(
+            ProducerIdentity producer, Map<TopicPartition, OffsetAndMetadata> offsets) throws Exception {
+        return runOnEventLoop(result ->
+                writer.commitOffsets(producer, group, group, offsets, result::complete, result::completeExceptionally));
     }
 
-    private Map<TopicPartition, KafkaException> addPartition(ProducerIdentity producer, TopicPartition target) throws Exception {
-return runOnEventLoop(result -> transactions.addPartitions(producer, List.of(target), result::complete, result::completeExceptionally));
-}
+    private Map<TopicPartition, KafkaException> addPartition(ProducerIdentity producer, TopicPartition target)
+            throws Exception {
+        return runOnEventLoop(result ->
+                transactions.addPartitions(producer, List.of(target), result::complete, result::completeExceptionally));
+    }
 
-private void commitTransaction(ProducerIdentity producer) throws Exception {
-        runOnEventLoop(result -> transactions.endTransaction(producer, true, () -> result.complete(null), result::completeExceptionally));
+    private void commitTransaction(ProducerIdentity producer) throws Exception {
+        runOnEventLoop(result -> transactions.endTransaction(
+                producer, true, () -> result.complete(null), result::completeExceptionally));
     }
 
     private <T> T runOnEventLoop(Consumer<CompletableFuture<T>> operation) throws Exception {
@@ -166,14 +211,20 @@ private void commitTransaction(ProducerIdentity producer) throws Exception {
 
     private List<GroupRecord> readGroupRecords() {
         try (KafkaConsumer<ByteBuffer, ByteBuffer> reader = createConsumer(Map.of("auto.offset.reset", "earliest"))) {
-            TopicPartition log = new TopicPartition(GroupRecord.TOPIC, ClampedPosition.getGroupPartition(group, reader.partitionsFor(GroupRecord.TOPIC).size()));
+            TopicPartition log = new TopicPartition(
+                    GroupRecord.TOPIC,
+                    ClampedPosition.getGroupPartition(
+                            group, reader.partitionsFor(GroupRecord.TOPIC).size()));
             reader.assign(List.of(log));
             long endOffset = reader.endOffsets(List.of(log)).get(log);
             List<GroupRecord> records = new ArrayList<>();
             while (reader.position(log) < endOffset) {
-                reader.poll(Duration.ofMillis(50)).forEach(record -> records.add(GroupRecordDecoder.decode(record.key(), record.value())));
+                reader.poll(Duration.ofMillis(50))
+                        .forEach(record -> records.add(GroupRecordDecoder.decode(record.key(), record.value())));
             }
-            return records.stream().filter(record -> record != null && record.group().equals(group)).toList();
+            return records.stream()
+                    .filter(record -> record != null && record.group().equals(group))
+                    .toList();
         }
     }
 

@@ -1,12 +1,11 @@
 package io.sitemirror.worker.kafka.group;
 
-import java.util.List;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.MessageUtil;
@@ -14,30 +13,55 @@ import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes {@code __consumer_offsets} records with the broker's own classes. */
 public final class CoordinatorRecords {
     private CoordinatorRecords() {}
 
     /** Returns a commit, or a tombstone if {@code offset} is null. */
-    public static LogRecord createCommit(String group, TopicPartition partition, @Nullable OffsetAndMetadata offset, int version, long timeMs) {
-        return createRecord(new OffsetCommitKey().setGroup(group).setTopic(partition.topic()).setPartition(partition.partition()),
-                offset == null ? null : new OffsetCommitValue().setOffset(offset.offset()).setLeaderEpoch(offset.leaderEpoch().orElse(-1)).setMetadata(offset.metadata()),
-                version, timeMs);
+    public static LogRecord createCommit(
+            String group, TopicPartition partition, @Nullable OffsetAndMetadata offset, int version, long timeMs) {
+        return createRecord(
+                new OffsetCommitKey()
+                        .setGroup(group)
+                        .setTopic(partition.topic())
+                        .setPartition(partition.partition()),
+                offset == null
+                        ? null
+                        : new OffsetCommitValue()
+                                .setOffset(offset.offset())
+                                .setLeaderEpoch(offset.leaderEpoch().orElse(-1))
+                                .setMetadata(offset.metadata()),
+                version,
+                timeMs);
     }
 
     /** Returns a classic group with one member per topic. */
     public static LogRecord createClassicGroup(String group, List<String> topics, int version) {
-        GroupMetadataValue value = new GroupMetadataValue().setProtocolType("consumer").setProtocol("range").setLeader(null);
+        GroupMetadataValue value = new GroupMetadataValue()
+                .setProtocolType("consumer")
+                .setProtocol("range")
+                .setLeader(null);
         for (String topic : topics) {
-            value.members().add(new GroupMetadataValue.MemberMetadata().setMemberId("member").setClientId("client").setAssignment(new byte[3])
-                    .setSubscription(ConsumerProtocol.serializeSubscription(new ConsumerPartitionAssignor.Subscription(List.of(topic))).array()));
+            value.members()
+                    .add(new GroupMetadataValue.MemberMetadata()
+                            .setMemberId("member")
+                            .setClientId("client")
+                            .setAssignment(new byte[3])
+                            .setSubscription(ConsumerProtocol.serializeSubscription(
+                                            new ConsumerPartitionAssignor.Subscription(List.of(topic)))
+                                    .array()));
         }
         return createRecord(new GroupMetadataKey().setGroup(group), value, version, 0);
     }
 
     static LogRecord createRecord(ApiMessage key, @Nullable ApiMessage value, int version, long timeMs) {
-        return new LogRecord(0, timeMs, MessageUtil.toCoordinatorTypePrefixedByteBuffer(key),
-                value == null ? null : MessageUtil.toVersionPrefixedByteBuffer((short) version, value), new Header[0]);
+        return new LogRecord(
+                0,
+                timeMs,
+                MessageUtil.toCoordinatorTypePrefixedByteBuffer(key),
+                value == null ? null : MessageUtil.toVersionPrefixedByteBuffer((short) version, value),
+                new Header[0]);
     }
 }

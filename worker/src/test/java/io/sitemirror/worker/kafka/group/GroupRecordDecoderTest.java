@@ -1,17 +1,15 @@
 package io.sitemirror.worker.kafka.group;
 
-import org.apache.kafka.common.KafkaException;
-import java.util.List;
-import io.sitemirror.worker.kafka.fetch.LogRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ShareGroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ShareGroupMetadataValue;
@@ -23,6 +21,9 @@ import org.apache.kafka.coordinator.group.generated.StreamsGroupTopologyValue.Co
 import org.apache.kafka.coordinator.group.generated.StreamsGroupTopologyValue.Subtopology;
 import org.apache.kafka.coordinator.group.generated.StreamsGroupTopologyValue.TopicConfig;
 import org.apache.kafka.coordinator.group.generated.StreamsGroupTopologyValue.TopicInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupRecordDecoderTest {
     private static final String GROUP = "façade";
@@ -31,7 +32,8 @@ class GroupRecordDecoderTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4})
     void decodesEveryCommitVersion(int version) {
-        assertThat(decodeRecord(CoordinatorRecords.createCommit(GROUP, PARTITION, new OffsetAndMetadata(42, Optional.of(7), "état"), version, 0)))
+        assertThat(decodeRecord(CoordinatorRecords.createCommit(
+                        GROUP, PARTITION, new OffsetAndMetadata(42, Optional.of(7), "état"), version, 0)))
                 .isEqualTo(new GroupRecord.OffsetCommit(GROUP, PARTITION, 42, version >= 3 ? 7 : -1, "état"));
     }
 
@@ -39,39 +41,61 @@ class GroupRecordDecoderTest {
     @ValueSource(ints = {0, 1, 2, 3, 4})
     void decodesEveryClassicGroupVersion(int version) {
         assertThat(decodeRecord(CoordinatorRecords.createClassicGroup(GROUP, List.of("a", "b"), version)))
-                .isEqualTo(new GroupRecord.SubscriptionChange(GROUP, "classic", new Subscription(true, Set.of("a", "b"), "")));
+                .isEqualTo(new GroupRecord.SubscriptionChange(
+                        GROUP, "classic", new Subscription(true, Set.of("a", "b"), "")));
     }
 
     @Test
     void decodesTheInputsAndMembersOfAStreamsGroup() {
-        Subtopology first = new Subtopology().setSourceTopics(List.of("orders")).setSourceTopicRegex(List.of("x.*"))
-                .setStateChangelogTopics(List.of(new TopicInfo().setName("changelog").setTopicConfigs(List.of(new TopicConfig().setKey("k").setValue("v")))))
+        Subtopology first = new Subtopology()
+                .setSourceTopics(List.of("orders"))
+                .setSourceTopicRegex(List.of("x.*"))
+                .setStateChangelogTopics(List.of(new TopicInfo()
+                        .setName("changelog")
+                        .setTopicConfigs(List.of(new TopicConfig().setKey("k").setValue("v")))))
                 .setRepartitionSinkTopics(List.of("sink"))
                 .setCopartitionGroups(List.of(new CopartitionGroup().setSourceTopics(List.of((short) 0))));
-        Subtopology second = new Subtopology().setRepartitionSourceTopics(List.of(new TopicInfo().setName("repartition")));
+        Subtopology second =
+                new Subtopology().setRepartitionSourceTopics(List.of(new TopicInfo().setName("repartition")));
 
-        assertThat(decodeRecord(CoordinatorRecords.createRecord(new StreamsGroupTopologyKey().setGroupId(GROUP), new StreamsGroupTopologyValue().setSubtopologies(List.of(first, second)), 0, 0)))
-                .isEqualTo(new GroupRecord.SubscriptionChange(GROUP, "topology", new Subscription(false, Set.of("orders", "repartition"), "")));
-        assertThat(decodeRecord(CoordinatorRecords.createRecord(new StreamsGroupMemberMetadataKey().setGroupId(GROUP).setMemberId("m"), new StreamsGroupMemberMetadataValue(), 0, 0)))
-                .isEqualTo(new GroupRecord.SubscriptionChange(GROUP, "streams:m", new Subscription(true, Set.of(), "")));
+        assertThat(decodeRecord(CoordinatorRecords.createRecord(
+                        new StreamsGroupTopologyKey().setGroupId(GROUP),
+                        new StreamsGroupTopologyValue().setSubtopologies(List.of(first, second)),
+                        0,
+                        0)))
+                .isEqualTo(new GroupRecord.SubscriptionChange(
+                        GROUP, "topology", new Subscription(false, Set.of("orders", "repartition"), "")));
+        assertThat(decodeRecord(CoordinatorRecords.createRecord(
+                        new StreamsGroupMemberMetadataKey().setGroupId(GROUP).setMemberId("m"),
+                        new StreamsGroupMemberMetadataValue(),
+                        0,
+                        0)))
+                .isEqualTo(
+                        new GroupRecord.SubscriptionChange(GROUP, "streams:m", new Subscription(true, Set.of(), "")));
     }
 
     @Test
     void marksShareGroups() {
-        assertThat(decodeRecord(CoordinatorRecords.createRecord(new ShareGroupMetadataKey().setGroupId(GROUP), new ShareGroupMetadataValue(), 0, 0)))
-                .isEqualTo(new GroupRecord.SubscriptionChange(GROUP, Subscription.SHARE_GROUP_KEY, new Subscription(false, Set.of(), "")));
+        assertThat(decodeRecord(CoordinatorRecords.createRecord(
+                        new ShareGroupMetadataKey().setGroupId(GROUP), new ShareGroupMetadataValue(), 0, 0)))
+                .isEqualTo(new GroupRecord.SubscriptionChange(
+                        GROUP, Subscription.SHARE_GROUP_KEY, new Subscription(false, Set.of(), "")));
     }
 
     @Test
     void ignoresOtherRecordTypes() {
-        assertThat(decodeRecord(CoordinatorRecords.createRecord(new ConsumerGroupMetadataKey(), null, 0, 0))).isNull();
+        assertThat(decodeRecord(CoordinatorRecords.createRecord(new ConsumerGroupMetadataKey(), null, 0, 0)))
+                .isNull();
     }
 
     @Test
     void rejectsATruncatedValue() {
         LogRecord record = CoordinatorRecords.createClassicGroup(GROUP, List.of("a"), 3);
 
-        assertThatThrownBy(() -> GroupRecordDecoder.decode(record.key(), record.value().limit(50))).isInstanceOf(KafkaException.class).hasMessageContaining("Malformed");
+        assertThatThrownBy(() ->
+                        GroupRecordDecoder.decode(record.key(), record.value().limit(50)))
+                .isInstanceOf(KafkaException.class)
+                .hasMessageContaining("Malformed");
     }
 
     private static GroupRecord decodeRecord(LogRecord record) {
