@@ -47,6 +47,7 @@ final class RecoveryBenchmark extends Benchmark {
 
     @Override
     void measure(Experiment experiment, Report report) throws InterruptedException, IOException {
+        experiment.getWorkload().startLagProbes();
         Measurement total = new Measurement(experiment);
         Outage outage = runHarborOutage(experiment, outageDuration);
         long backlog = experiment.getLastSample().backlog();

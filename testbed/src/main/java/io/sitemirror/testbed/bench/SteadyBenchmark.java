@@ -25,6 +25,8 @@ final class SteadyBenchmark extends Benchmark {
 
     @Override
     void measure(Experiment experiment, Report report) throws InterruptedException {
+        experiment.getWorkload().startLagProbes();
+        experiment.runFor(TRANSITION);
         experiment.printStep("Measuring for " + duration.toSeconds() + " s");
         int startMs = experiment.getTimeMs();
         Measurement steady = Measurement.measureFor(experiment, duration);

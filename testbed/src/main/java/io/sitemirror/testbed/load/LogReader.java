@@ -22,13 +22,14 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Reads partitions of one site with a stock consumer, for the checker.
  *
- * <p>A fetch costs client and broker time in proportion to the assigned partitions. The readers of all partitions
- * therefore fetch at intervals, and a separate reader measures lag on a sample of partitions without waiting.
+ * <p>A consumer scans all its partitions after each socket read, and a broker for each fetch. The partitions are
+ * therefore divided among several readers that fetch at intervals, and a separate reader measures lag on a sample of
+ * partitions without waiting.
  */
 final class LogReader implements ClientTask {
     private static final int PROBED_PARTITIONS_PER_FLOW = 50;
-    private static final int BACKLOG_FETCH_BYTES = 16 << 20;
-    private static final int MAX_PARTITION_FETCH_BYTES = 2 * BACKLOG_FETCH_BYTES;
+    private static final int MAX_PARTITIONS_PER_READER = 600;
+    private static final int MAX_FETCH_BYTES = 4 << 20;
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
     enum Mode {
@@ -50,17 +51,29 @@ final class LogReader implements ClientTask {
     private final Mode mode;
     private final Map<TopicPartition, PartitionHistory> partitions;
 
-    LogReader(LoadContext context, int site, Mode mode) {
+    private LogReader(LoadContext context, int site, Mode mode, List<PartitionHistory> selection) {
         this.context = context;
         this.site = site;
         this.mode = mode;
+        partitions = selection.stream()
+                .collect(Collectors.toMap(partition -> partition.getTopicPartition(site), Function.identity()));
+    }
+
+    static List<LogReader> createReaders(LoadContext context, int site, Mode mode) {
         List<PartitionHistory> selection = switch (mode) {
             case COMMITTED -> context.checker.getPartitions();
             case UNCOMMITTED -> context.getPartitionsByOrigin(origin -> origin != site);
             case LAG_PROBE -> sampleCopies(context, site);
         };
-        partitions = selection.stream()
-                .collect(Collectors.toMap(partition -> partition.getTopicPartition(site), Function.identity()));
+        List<LogReader> readers = new ArrayList<>();
+        for (int start = 0; start < selection.size(); start += MAX_PARTITIONS_PER_READER) {
+            readers.add(new LogReader(
+                    context,
+                    site,
+                    mode,
+                    selection.subList(start, Math.min(selection.size(), start + MAX_PARTITIONS_PER_READER))));
+        }
+        return readers;
     }
 
     @Override
@@ -72,11 +85,13 @@ final class LogReader implements ClientTask {
                         ConsumerConfig.ISOLATION_LEVEL_CONFIG,
                         mode.isolation.toString(),
                         ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
-                        "earliest",
+                        mode == Mode.LAG_PROBE ? "latest" : "earliest",
                         ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
                         Integer.MAX_VALUE,
                         ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
-                        MAX_PARTITION_FETCH_BYTES));
+                        MAX_FETCH_BYTES,
+                        ConsumerConfig.FETCH_MAX_BYTES_CONFIG,
+                        MAX_FETCH_BYTES));
         try {
             consumer.assign(partitions.keySet());
             while (!context.closed) {
@@ -87,7 +102,7 @@ final class LogReader implements ClientTask {
                 int startMs = context.clock.getTimeMs();
                 long byteCount = recordReads(consumer.poll(POLL_TIMEOUT));
                 int remainingMs = startMs + mode.fetchIntervalMs - context.clock.getTimeMs();
-                if (byteCount < BACKLOG_FETCH_BYTES && remainingMs > 0) {
+                if (byteCount < MAX_FETCH_BYTES / 8 && remainingMs > 0) {
                     Thread.sleep(remainingMs);
                 }
             }

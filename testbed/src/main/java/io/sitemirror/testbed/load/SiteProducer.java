@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one site's records with a stock producer, which retries until the outcome of each write is known. */
 final class SiteProducer implements ClientTask {
+    private static final int MIN_TICK_MS = 2;
+    private static final int MAX_TICK_MS = 50;
+    private static final int RECORDS_PER_TICK = 15;
     private static final int TRANSACTION_MS = 100;
     private static final int COMMITS_PER_ABORT = 10;
     private static final int ABORTED_RECORD_COUNT = 20;
@@ -114,6 +117,7 @@ final class SiteProducer implements ClientTask {
         double recordRate = context.options.getRecordRate();
         BurstSchedule schedule = new BurstSchedule(
                 recordRate, context.options.createRandom("bursts", site).nextLong());
+        long tickMs = Math.max(MIN_TICK_MS, Math.min(MAX_TICK_MS, (long) (RECORDS_PER_TICK * 1e3 / recordRate)));
         long maxDueCount = 1 + (long) (MAX_SCHEDULE_DELAY_S * recordRate);
         long scheduledCount = schedule.getRecordCountAt(context.clock.getTimeMs());
         while (!context.finishing) {
@@ -130,7 +134,7 @@ final class SiteProducer implements ClientTask {
             if (!uncommittedWrites.isEmpty() && nowMs - uncommittedWrites.get(0).sentMs >= TRANSACTION_MS) {
                 commitTransaction();
             }
-            Thread.sleep(2);
+            Thread.sleep(tickMs);
         }
     }
 

@@ -63,12 +63,16 @@ public final class Workload implements AutoCloseable {
         for (int site = 0; site < sites.size(); site++) {
             topics.waitUntilReadable(site);
         }
+        startReaders(LogReader.Mode.COMMITTED);
+        startReaders(LogReader.Mode.UNCOMMITTED);
         for (int site = 0; site < sites.size(); site++) {
-            for (LogReader.Mode mode : LogReader.Mode.values()) {
-                startThread("reader-" + site + "-" + mode, new LogReader(context, site, mode));
-            }
             producerThreads.add(startThread("producer-" + site, new SiteProducer(context, site)));
         }
+    }
+
+    /** Starts the readers that measure copy lag percentiles. */
+    public void startLagProbes() {
+        startReaders(LogReader.Mode.LAG_PROBE);
     }
 
     public void startGroups() {
@@ -167,6 +171,12 @@ public final class Workload implements AutoCloseable {
                 lowestCount = outstandingCount;
                 lastProgressMs = context.clock.getTimeMs();
             }
+        }
+    }
+
+    private void startReaders(LogReader.Mode mode) {
+        for (int site = 0; site < sites.size(); site++) {
+            LogReader.createReaders(context, site, mode).forEach(reader -> startThread(mode + "-reader", reader));
         }
     }
 
