@@ -72,10 +72,10 @@ final class FeedSession implements PayloadReader.Handler {
         return window;
     }
 
+    /** Adds the credit to the next request, which the window triggers by released size or by time. */
     void reportStreamCredit(long streamId, long releasedBytes) {
         request.addStreamCredits(
                 FeedRequest.StreamCredit.newBuilder().setStreamId(streamId).setReleasedBytes(releasedBytes));
-        scheduleRequest();
     }
 
     void handleFrame(ByteBuf frame) throws IOException {

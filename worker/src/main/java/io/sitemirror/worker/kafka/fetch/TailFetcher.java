@@ -101,6 +101,9 @@ final class TailFetcher extends Fetcher {
     @Override
     void onResponse(FetchResponseData response, long sentNanos) {
         if (response.errorCode() != Errors.NONE.code()) {
+            if (sessionEpoch == FetchMetadata.INITIAL_EPOCH) {
+                failAllCursors(Errors.forCode(response.errorCode()).exception());
+            }
             // A full request replaces the session, if the broker still has it.
             sessionEpoch = FetchMetadata.INITIAL_EPOCH;
             return;

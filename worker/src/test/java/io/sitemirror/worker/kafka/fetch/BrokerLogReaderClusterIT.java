@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogReaderFixture.RecordingCursor;
 import io.sitemirror.worker.testing.EmbeddedKafka;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicIdPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,7 +41,7 @@ class BrokerLogReaderClusterIT {
     }
 
     @Test
-    void followsLeaderChangesWithoutGapsOrDuplicates() throws Exception {
+    void followsLeaderChangesAndDetectsReusedOffsets() throws Exception {
         TopicIdPartition partition = fixture.createTopic(new NewTopic("moving", Map.of(0, List.of(0))));
         RecordingCursor cursor = fixture.openCursor(partition, 0);
         AtomicInteger recordCount = new AtomicInteger();
@@ -60,6 +62,15 @@ class BrokerLogReaderClusterIT {
         cursor.waitForEvents(IntStream.range(0, recordCount.get())
                 .mapToObj(index -> index + ":v" + index)
                 .toArray(String[]::new));
+
+        // A reader that saw the last offsets under the first leader must read the log's own records there.
+        long firstEpochEnd = cursor.batches.stream()
+                .filter(batch -> batch.leaderEpoch() == 0)
+                .count();
+        List<String> expected = new ArrayList<>(List.of("truncated " + recordCount + " to " + firstEpochEnd));
+        cursor.events.stream().skip(firstEpochEnd).forEach(expected::add);
+        fixture.openCursor(partition, new LogPosition(0, recordCount.get()), IsolationLevel.READ_COMMITTED)
+                .waitForEvents(expected.toArray(String[]::new));
     }
 
     @Test
