@@ -20,10 +20,13 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -157,14 +160,37 @@ final class TopicAdmin {
         });
     }
 
+    /** Validates the creation of each topic. Unlike a description, this is answered by the controller. */
+    void validateCreation(Collection<String> names, BiConsumer<String, KafkaException> onFailure) {
+        sendInBatches(
+                names,
+                onFailure,
+                batch -> admin.createTopics(
+                                batch.stream()
+                                        .map(name -> new NewTopic(name, 1, (short) 1))
+                                        .toList(),
+                                new CreateTopicsOptions().validateOnly(true).timeoutMs(DESCRIBE_TIMEOUT_MS))
+                        .values());
+    }
+
     /** Returns whether the first record of any partition lacks the origin header. The sink checks the last ones. */
     boolean containsForeignRecords(String name, int partitionCount) {
         List<TopicPartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> new TopicPartition(name, index))
                 .toList();
+        Map<TopicPartition, Long> uninspected = new HashMap<>();
+        getResult(admin.listOffsets(
+                                partitions.stream()
+                                        .collect(Collectors.toMap(
+                                                partition -> partition, partition -> OffsetSpec.latest())),
+                                new ListOffsetsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
+                        .all())
+                .forEach((partition, end) -> uninspected.put(partition, end.offset()));
+        if (uninspected.values().stream().allMatch(endOffset -> endOffset == 0)) {
+            return false;
+        }
         KafkaConsumer<byte[], byte[]> consumer = createConsumer(partitions);
         try {
-            Map<TopicPartition, Long> uninspected = new HashMap<>(consumer.endOffsets(partitions, INSPECTION_TIMEOUT));
             long deadlineNanos = System.nanoTime() + INSPECTION_TIMEOUT.toNanos();
             while (true) {
                 uninspected

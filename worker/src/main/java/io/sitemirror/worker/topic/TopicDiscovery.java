@@ -13,8 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +78,7 @@ final class TopicDiscovery {
                 .filter(stored -> !topics.containsKey(stored.name())
                         || !topics.get(stored.name()).topicId().equals(stored.topicId()))
                 .toList();
-        Set<String> deniedNames = findDeniedTopics(
+        Set<String> hiddenNames = findHiddenTopics(
                 missingTopics.stream()
                         .map(Local::name)
                         .filter(name -> !topics.containsKey(name))
@@ -86,7 +90,7 @@ final class TopicDiscovery {
         for (Local stored : missingTopics) {
             long firstNanos = firstMissNanos.getOrDefault(stored.topicId(), nowNanos);
             missNanos.put(stored.topicId(), firstNanos);
-            if (nowNanos - firstNanos < CONFIRMATION_DELAY_NANOS || deniedNames.contains(stored.name())) {
+            if (nowNanos - firstNanos < CONFIRMATION_DELAY_NANOS || hiddenNames.contains(stored.name())) {
                 topics.put(stored.name(), new ListedTopic(stored.name(), stored.topicId(), stored.partitionCount()));
             } else if (topics.containsKey(stored.name())) {
                 LOG.info("Topic {} was recreated; its ID was {}", stored.name(), stored.topicId());
@@ -99,21 +103,32 @@ final class TopicDiscovery {
         return deletions;
     }
 
-    /** A listing silently omits the topics that the worker may not describe, whereas DescribeConfigs fails for them. */
-    private Set<String> findDeniedTopics(List<String> unlistedNames, CatalogState state) {
-        Set<String> deniedNames = new HashSet<>();
+    /** Returns those of {@code unlistedNames} that may exist nevertheless. */
+    private Set<String> findHiddenTopics(List<String> unlistedNames, CatalogState state) {
+        Set<String> hiddenNames = new HashSet<>();
+        BiConsumer<String, KafkaException> onFailure = (name, failure) -> {
+            if (failure instanceof AuthorizationException
+                    || failure instanceof TopicExistsException
+                    || failure instanceof TimeoutException) {
+                hiddenNames.add(name);
+            }
+        };
+        // A listing silently omits the topics that the worker may not describe, whereas DescribeConfigs fails for them.
         context.admin()
                 .describeConfigs(
                         unlistedNames.stream()
                                 .filter(name -> state.getCopy(name) == null
                                         && findExclusion(name).isEmpty())
                                 .toList(),
-                        (name, failure) -> {
-                            if (failure instanceof AuthorizationException) {
-                                deniedNames.add(name);
-                            }
-                        });
-        return deniedNames;
+                        onFailure);
+        // A broker that is creating thousands of logs lists a new copy many seconds after its creation.
+        context.admin()
+                .validateCreation(
+                        unlistedNames.stream()
+                                .filter(name -> state.getCopy(name) != null)
+                                .toList(),
+                        onFailure);
+        return hiddenNames;
     }
 
     private Optional<Exclusion> findExclusion(String name) {

@@ -55,6 +55,7 @@ final class ReconcilerFixture implements AutoCloseable {
             "harbor", config, new TopicAdmin(admin, clients), store, new CycleProblems("harbor", problems));
     private final TopicDiscovery discovery = new TopicDiscovery(context);
     private final CopyReconciler copyReconciler = new CopyReconciler(context);
+    Set<String> unlistedTopics = Set.of();
     Set<AclBinding> exportedAcls = Set.of();
 
     ReconcilerFixture() {
@@ -70,8 +71,10 @@ final class ReconcilerFixture implements AutoCloseable {
                 .pollInSameThread()
                 .pollInterval(Duration.ofMillis(20))
                 .untilAsserted(() -> {
-                    discovery.applyListing(
+                    Map<String, TopicLister.ListedTopic> listing = new HashMap<>(
                             new TopicLister(eventLoop).listTopics().join());
+                    listing.keySet().removeAll(unlistedTopics);
+                    discovery.applyListing(listing);
                     copyReconciler.reconcileCopies(exports);
                     exportedAcls = new AclReconciler(context, admin)
                             .reconcileAcls(exports)

@@ -121,6 +121,20 @@ class TopicReconciliationIT {
     }
 
     @Test
+    void keepsACopyThatALaggingBrokerDoesNotList() {
+        exportTopic("lagging", 1, Map.of());
+        RemoteTopic copy = waitForCopy("north.lagging", 1);
+        harbor.createTopic("reference", 1);
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("reference"));
+
+        harbor.unlistedTopics = Set.of("north.lagging", "reference");
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).doesNotContainKey("reference"));
+        assertThat(getCopy("north.lagging")).isEqualTo(copy);
+    }
+
+    @Test
     void reservesTheNameBeforeCreationAndRetriesADeniedCreation() {
         AclBinding denial = createAcl(TOPIC, "north.denied", "ANONYMOUS", DENY, AclOperation.ALL);
         storeAcl(denial);
