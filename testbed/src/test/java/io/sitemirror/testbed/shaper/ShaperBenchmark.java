@@ -44,16 +44,19 @@ public final class ShaperBenchmark {
                 });
             });
             byte[] bytes = new byte[SEGMENTS_PER_WRITE * Transmitter.SEGMENT_PAYLOAD_BYTES];
+            long[] sentBytes = new long[(int) (2 * SEND_DURATION_NANOS / FlowCounter.INTERVAL_NANOS)];
             long startNanos = System.nanoTime();
             for (long writeCount = 0; System.nanoTime() - startNanos < SEND_DURATION_NANOS; writeCount++) {
                 long dueNanos = (long) (writeCount * SEGMENTS_PER_WRITE * 1500 * 8e9 / sendBitsPerSecond);
                 long advanceNanos = dueNanos > 1_500_000_000L ? burstMillis * 1_000_000 : 0;
                 LockSupport.parkNanos(startNanos + dueNanos - advanceNanos - System.nanoTime());
                 output.write(bytes);
+sentBytes[(int) ((System.nanoTime() - startNanos) / FlowCounter.INTERVAL_NANOS)] += SEGMENTS_PER_WRITE * 1500;
             }
             long peakBytes =
                     fixture.shaper.getTrafficSeries(List.of(FROM_NORTH), 0).getPeakBytes(WINDOW);
-            System.out.printf("%-38s peak 1 s window %8.1f Mbit/s%n", label, peakBytes * 8 / 1e6);
+            long sentPeakBytes = new TrafficSeries(0, FlowCounter.INTERVAL_MILLIS, sentBytes).getPeakBytes(WINDOW);
+System.out.printf("%-36s peak 1 s window: counted %.1f, written %.1f Mbit/s%n", label, peakBytes * 8 / 1e6, sentPeakBytes * 8 / 1e6);
         }
     }
 
