@@ -47,9 +47,7 @@ final class NodeLauncher implements AutoCloseable {
     }
 
     synchronized void startNode(Node node) {
-        if (closed) {
-            throw new IllegalStateException("cannot start " + node + ", because the testbed is closed");
-        }
+        requireOpen(node);
         processes.startProcess(
                 node,
                 () -> getProgram(node)
@@ -86,7 +84,14 @@ final class NodeLauncher implements AutoCloseable {
         }
     }
 
-    private void requireRunning(Node node) {
+    private synchronized void requireOpen(Node node) {
+        if (closed) {
+            throw new IllegalStateException("cannot start " + node + ", because the testbed is closed");
+        }
+    }
+
+    private synchronized void requireRunning(Node node) {
+        requireOpen(node);
         if (processes.findProcess(node).isEmpty()) {
             throw new IllegalStateException(node + " exited during its start" + formatLogTail(node));
         }

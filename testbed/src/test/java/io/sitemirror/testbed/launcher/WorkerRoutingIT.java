@@ -44,18 +44,27 @@ class WorkerRoutingIT {
             long bytesBeforeHeal = testbed.getLinkBytes(NORTH, HARBOR).payloadBytes();
             testbed.healSite(HARBOR);
             waitForRecord(harborCopy);
-            await().until(() -> testbed.getLinkBytes(NORTH, HARBOR).payloadBytes() - bytesBeforeHeal >= incompressibleValue.length);
+            await().until(() ->
+                    testbed.getLinkBytes(NORTH, HARBOR).payloadBytes() - bytesBeforeHeal >= incompressibleValue.length);
         }
     }
 
     private static KafkaConsumer<byte[], byte[]> createCopyConsumer(Testbed testbed, String site) {
-        Map<String, Object> properties = Map.of("bootstrap.servers", testbed.getBootstrapServers(site), "auto.offset.reset", "earliest", "allow.auto.create.topics", false);
+        Map<String, Object> properties = Map.of(
+                "bootstrap.servers",
+                testbed.getBootstrapServers(site),
+                "auto.offset.reset",
+                "earliest",
+                "allow.auto.create.topics",
+                false);
         var consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
         consumer.assign(List.of(new TopicPartition(NORTH + "." + TOPIC, 0)));
         return consumer;
     }
 
     private static void waitForRecord(KafkaConsumer<byte[], byte[]> consumer) {
-        await().atMost(Duration.ofMinutes(2)).pollInSameThread().until(() -> consumer.poll(Duration.ofMillis(100)).count() == 1);
+        await().atMost(Duration.ofMinutes(2))
+                .pollInSameThread()
+                .until(() -> consumer.poll(Duration.ofMillis(100)).count() == 1);
     }
 }

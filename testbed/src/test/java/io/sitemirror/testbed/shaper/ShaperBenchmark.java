@@ -51,12 +51,15 @@ public final class ShaperBenchmark {
                 long advanceNanos = dueNanos > 1_500_000_000L ? burstMillis * 1_000_000 : 0;
                 LockSupport.parkNanos(startNanos + dueNanos - advanceNanos - System.nanoTime());
                 output.write(bytes);
-sentBytes[(int) ((System.nanoTime() - startNanos) / FlowCounter.INTERVAL_NANOS)] += SEGMENTS_PER_WRITE * 1500;
+                sentBytes[(int) ((System.nanoTime() - startNanos) / FlowCounter.INTERVAL_NANOS)] +=
+                        SEGMENTS_PER_WRITE * 1500;
             }
             long peakBytes =
                     fixture.shaper.getTrafficSeries(List.of(FROM_NORTH), 0).getPeakBytes(WINDOW);
             long sentPeakBytes = new TrafficSeries(0, FlowCounter.INTERVAL_MILLIS, sentBytes).getPeakBytes(WINDOW);
-System.out.printf("%-36s peak 1 s window: counted %.1f, written %.1f Mbit/s%n", label, peakBytes * 8 / 1e6, sentPeakBytes * 8 / 1e6);
+            System.out.printf(
+                    "%-36s peak 1 s window: counted %.1f, written %.1f Mbit/s%n",
+                    label, peakBytes * 8 / 1e6, sentPeakBytes * 8 / 1e6);
         }
     }
 

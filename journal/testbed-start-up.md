@@ -1,0 +1,39 @@
+# Testbed start-up
+
+## Problem
+
+The default testbed starts ten JVMs. The demo has 4 minutes and 8 GB, and the tests must pass on 2 cores, where the start takes as
+long as the sum of the processes' CPU time allows.
+
+## Options
+
+One Kafka 4.4.0 broker and controller, from an empty disk until its client port accepts connections. Ranges are over three
+alternating runs with Java 17, on a shared 32-vCPU machine with a load average of 60 to 70.
+
+| Variant | Wall time (s) | CPU (s) | RSS (MiB) |
+|---|---|---|---|
+| `StorageTool` and broker in two JVMs, default options | 5.6-6.3 | 11.3-13.5 | 274-298 |
+| Both in one JVM (`BrokerMain`), as in all rows below | 3.4-3.7 | 8.3-9.4 | 294-306 |
+| C1 compiler only | 3.1-4.0 | 4.5-6.2 | 249-251 |
+| Serial collector with a 64 MB initial heap | 3.4-4.3 | 7.8-9.3 | 207-210 |
+| **C1 and serial collector (the `small` profile)** | 2.8-3.4 | 3.9-4.8 | 152-163 |
+| The same with a static class-data sharing archive | 1.9-2.2 | 2.9-3.2 | 156 |
+
+Class-data sharing looked like the obvious gain, and is not used. It saves about 1.3 s of CPU per broker, but creating the 66 MB
+archive took 16 s, after a training run. A fresh clone, which is what the demo and CI run on, would be slower.
+
+The `benchmark` profile keeps C2 and G1, because CPU per record is a result there.
+
+## One broker per site by default
+
+The default benchmark load has 9,000 partitions per site, copies included. One broker with 200,000 records in that many partitions had
+9,132 open files (limit 20,000), 18,777 memory mappings (limit 65,530) and 1,268 MB of RSS. In a single run, creating and writing them
+took 41 s, and a restart after SIGKILL took 34 s. Three brokers with replication factor 3 would each hold all 9,000, so they
+would add no headroom.
+
+## Leaving no process behind
+
+A shutdown hook does not run after SIGKILL, and a child that watches its parent cannot act while it is paused. A separate shell
+therefore waits for the end of a pipe from the owner, and then stops the testbed. Each child runs its command only after its PID file
+exists, so no process is unrecorded. The PID file holds the start time in clock ticks since boot, because Java's `startInstant`
+depends on the wall clock.
