@@ -156,7 +156,7 @@ final class PartitionProblems {
     }
 
     private void reportIncident(String kind, String cause, String fix) {
-        registry.report(kind, subject, cause, fix);
+        registry.reportDataLoss(kind, subject, cause, fix);
         Cancellable previousTimer =
                 incidentTimers.put(kind, scheduler.schedule(INCIDENT_RETENTION, () -> registry.clear(kind, subject)));
         if (previousTimer != null) {

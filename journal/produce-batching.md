@@ -1,0 +1,53 @@
+# Produce batching
+
+## Problem
+
+An average partition gets 5 records/s, so nearly every batch has one record, and the cost is per batch and per request.
+During a backlog the same code must move hundreds of MB/s.
+
+## Method
+
+A throwaway driver ran `SinkTask` with an in-memory feed and no offset syncs against one broker in another process: 1 KB
+records, 15,000 per second over 3,000 partitions, 3 s after a 5 s warm-up. Variants alternated, three runs each. The 32-core
+machine had a load average of 60 to 80, so differences of a few µs are noise, and tail latencies (13 to 163 ms) mean little.
+Sink CPU is that of its thread, including the driver's feed.
+
+## Rounds
+
+Non-transactional batches need no transactional ID, so a request carries the batches of all shards and origins. Partitions
+append in rounds; an idle sink, or 256 KB of waiting records, starts one at once.
+
+| Minimum interval | Sink µs per record | Broker µs per record | Median time to acknowledgement, ms |
+|---|---|---|---|
+| 0 | 26.8, 14.8, 20.0 | 117, 72, 85 | 2.0, 2.2, 2.8 |
+| **4 ms** | 22.7, 17.3, 16.5 | 83, 74, 77 | 7.0, 7.3, 6.0 |
+| 8 ms | 17.5, 16.2, 16.5 | 82, 68, 77 | 11.6, 12.3, 11.1 |
+
+Wrong guess: the interval was expected to save far more. With one broker, the cost per partition dominates. The interval
+stays at 4 ms because it bounds the request rate at 250 per second per broker, which should matter with 40 brokers; that
+was not measured.
+
+## Compressor state
+
+Kafka's builder allocates two 64 KB buffers per LZ4 batch and a streaming context per zstd batch. `BatchCompressor` reuses them.
+
+| Codec | Kafka's builder, sink µs per record | Reused state |
+|---|---|---|
+| zstd | 53.8, 51.2, 52.5 | 29.8, 27.7, 27.6 |
+| lz4 | 26.9, 28.7, 29.9 | 22.5, 18.5, 22.4 |
+
+gzip and snappy still use Kafka's builder.
+
+## One batch in flight per partition
+
+Without producer state, a broker accepts a pipelined batch whose predecessor failed, which leaves a gap
+([producer-state-expiry.md](producer-state-expiry.md)). Pipelining was therefore not built. Whatever arrives during an append
+is merged into the next batch, up to 1 MB. Each broker has four connections, because it handles one connection's requests
+serially.
+
+| Drain, uncompressed, single runs | MB/s | Sink µs per record |
+|---|---|---|
+| One partition | 164; 95 at a load average of 190 | 1.5; 1.2 |
+| 200 partitions | 133 | 1.3 |
+
+The sink's thread was less than a quarter busy in these runs: 1.3 µs per record is about 750 MB/s per core.
