@@ -245,7 +245,6 @@ final class PartitionWriter implements FencedLog.Listener {
 
     private void recoverPosition(FenceScope scope, FenceScan.Result fence, long fenceStartNanos) {
         state = State.RECOVERING;
-        problems.clearError();
         problems.addForeignRecord(fence.tail().getForeignOffset());
         LogPosition end = fence.end();
         if (end.offset() <= acknowledgedEndOffset) {
@@ -256,11 +255,13 @@ final class PartitionWriter implements FencedLog.Listener {
         fenceLeaderEpoch = Math.max(fenceLeaderEpoch, end.leaderEpoch());
         operation = context.syncs().open(partition, end.offset() - 1, end.leaderEpoch(), recorder -> {
             session = new Session(new FencedLog(scope, fence, fenceStartNanos, problems, this), recorder);
-            queue.seekTo(
-                    misplacedOffset < 0
-                            ? recorder.getResumePosition()
-                            : rewindBeforeMisplacedBatch(fence.tail(), recorder));
-            backoffMs = 0;
+            OriginPosition position = misplacedOffset < 0
+                    ? recorder.getResumePosition()
+                    : rewindBeforeMisplacedBatch(fence.tail(), recorder);
+            // At an unchanged position, the record that failed is still the next one.
+            if (queue.seekTo(position)) {
+                backoffMs = 0;
+            }
             onIdle(end.offset(), end.leaderEpoch());
         });
     }

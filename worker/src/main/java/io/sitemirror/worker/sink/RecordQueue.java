@@ -112,12 +112,14 @@ final class RecordQueue implements FeedListener {
         size = 0;
     }
 
-    /** Continues at {@code resumePosition}. The subscription and the entries are kept if they start there. */
-    void seekTo(@Nullable OriginPosition resumePosition) {
-        if (!Objects.equals(position, resumePosition)) {
-            clear();
-            position = resumePosition;
+    /** Continues at {@code resumePosition}, and returns whether the position changed, which clears the queue. */
+    boolean seekTo(@Nullable OriginPosition resumePosition) {
+        if (Objects.equals(position, resumePosition)) {
+            return false;
         }
+        clear();
+        position = resumePosition;
+        return true;
     }
 
     /** Records and removes the leading entries that have no records left, and returns whether records follow. */

@@ -244,6 +244,18 @@ class SinkTaskTest {
     }
 
     @Test
+    void blocksOnlyBackfillingPartitionWhoseOutcomesAreUnknown() {
+        fixture.startOwner();
+        fixture.getLog(0).setAppendError(new KafkaStorageException("The disk is full."));
+        origin.appendRecord(0, -1, 10);
+
+        assertOnlyFirstPartitionBlocked("origin offset 0", "The disk is full.");
+
+        fixture.getLog(0).setAppendError(null);
+        assertResumes();
+    }
+
+    @Test
     void returnsCreditOfStalledPartition() {
         fixture.publishCatalog(2, 10_000_000);
         fixture.startOwner();

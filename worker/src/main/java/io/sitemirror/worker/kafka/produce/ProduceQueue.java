@@ -33,6 +33,11 @@ final class ProduceQueue {
     private static final int CONNECTION_COUNT = 4;
     private static final int TARGET_REQUEST_SIZE = 512 * 1024;
 
+    /** The JDK copies each part of a request into the first cached direct buffer that fits. A large batch behind many small ones finds the large buffers taken and adds another to the cache, so it starts a new request instead. */
+    private static final int LARGE_BATCH_SIZE = 64 * 1024;
+
+    private static final int MAX_BATCHES_BEFORE_LARGE_BATCH = 16;
+
     /** The errors that a broker returns only before it has appended. NOT_LEADER_OR_FOLLOWER is not one of them. */
     private static final Set<Errors> REJECTIONS = EnumSet.of(
             Errors.NOT_ENOUGH_REPLICAS,
@@ -94,7 +99,9 @@ final class ProduceQueue {
         /** Adds {@code append} unless the request is full or already has a batch for its partition. */
         boolean tryAdd(Append append) {
             TopicIdPartition partition = append.partition();
+            ByteBuffer bytes = append.batch().bytes();
             if (size >= TARGET_REQUEST_SIZE
+                    || (bytes.remaining() > LARGE_BATCH_SIZE && listeners.size() > MAX_BATCHES_BEFORE_LARGE_BATCH)
                     || listeners.putIfAbsent(partition.topicPartition(), append.listener()) != null) {
                 return false;
             }
@@ -104,7 +111,7 @@ final class ProduceQueue {
                 topics.put(partition.topicId(), topic);
                 data.topicData().add(topic);
             }
-            ByteBuffer bytes = append.batch().bytes();
+
             topic.partitionData()
                     .add(new PartitionProduceData()
                             .setIndex(partition.partition())
