@@ -1,0 +1,38 @@
+# The history checker
+
+## Problem
+
+Every benchmark must check P1 to P7 on the machine that also runs the brokers and workers. A 45-minute run writes 120
+million records, which are read five times each, and changes 50,000 positions per second. The checker must also judge
+MirrorMaker 2, so it cannot use SiteMirror's header, status or internal topics.
+
+## Decisions
+
+Sizes of rejected options are calculated, not measured.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Is a copy unchanged? | A stored digest per record: 1 GB, and a search after each mismatch. | The payload carries partition, sequence and a CRC-32C of the whole record. The state is one cursor per reader and partition. |
+| What does an offset mean? | The origin header: the replicator would be checked against its own claim. | A run-length map from offset to sequence, built by the checker's readers. Positions are compared as record counts, which covers all 18 cases alike. |
+| Which gaps may compaction cause? | Tracking the latest record of every key. | Even sequences have unique keys and must survive. Positions count only those, so an error of one overwritten record is invisible. |
+| When did a position arrive? | Tailing `__consumer_offsets`: not what a client sees. Full `OffsetFetch` sweeps: 0.9 s each, against a 2 s target. | Fetch a group 0.3 s after its commit and until it has arrived; fetch idle groups every 6 s. |
+| How old is a clamped position? | Reading the replicator's checkpoint topic. | Age runs from the time the position could first have been higher. This also requires clamped positions to advance, but cannot see whether the unclamped value is durable. |
+| Is a position past the end? | Comparing with the reader's offset: the reader lags, and the copy catches up meanwhile. | `ListOffsets` directly after any `OffsetFetch` that returns a position beyond the reader. |
+| What do checkpoints cost on an encrypted link? | Subtracting runs with and without groups: 2 Mbit/s is lost in the noise of 60. | Groups fall 14 s behind, producers pause, and the link is measured while the groups catch up. |
+
+## Evidence that it detects violations
+
+Unit tests script each of the 19 kinds of violation. `demo --replicator mm2 --outage 8s` (one run, scale 0.02) reported
+1,672 duplicate reads after the worker kill, 1,125 missing positions and 300 records skipped by stock consumers, while P1,
+P3 and P7 held. That matches what MirrorMaker 2 does and does not promise.
+
+## Failures and wrong guesses
+
+- One consumer per site and isolation level was expected to be cheapest. With 9,000 partitions each, on a busy machine, they
+  read 60,000 of 90,000 copies per second and reported a backlog of 4.2 million records that did not exist: it kept shrinking
+  while the link was idle. `KafkaConsumer.poll` scans every assigned partition after each socket read. Readers now have 600 partitions.
+- For the same reason, and because a broker scans a whole fetch session per request, lag percentiles come from a separate
+  consumer of 50 partitions per flow.
+- At 2% of the load the generator and checker used 1.0 core, mostly for producer wake-ups every 2 ms and for the lag
+  consumers. Sending 15 records per wake-up and starting the lag consumers only when needed together gave 0.5 cores
+  (one run each, with different replicators).
