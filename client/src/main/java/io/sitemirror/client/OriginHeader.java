@@ -69,6 +69,11 @@ public record OriginHeader(Uuid topicId, int leaderEpoch, long offset) {
         return value;
     }
 
+    /** Returns whether a consumer at {@code position} has passed this record, and not one that it replaced. */
+    public boolean isBefore(OriginPosition position) {
+        return topicId.equals(position.topicId()) && leaderEpoch <= position.leaderEpoch() && offset < position.offset();
+    }
+
     /** Returns the position directly after this record. */
     public OriginPosition getNextPosition() {
         return new OriginPosition(topicId, leaderEpoch, offset + 1);

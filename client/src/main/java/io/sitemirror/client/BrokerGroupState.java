@@ -1,0 +1,126 @@
+package io.sitemirror.client;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.jspecify.annotations.Nullable;
+
+/** Accesses a group's state with the consumer's credentials. Each client is created on first use. Not thread-safe. */
+final class BrokerGroupState implements GroupState {
+    /** The replay ends of a group are the committed offsets of the group with this prefix. */
+    private static final String REPLAY_GROUP_PREFIX = "__sitemirror.rewinds.";
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+    private final Map<String, Object> properties;
+    private final String group;
+    private @Nullable PositionLookup lookup;
+    private @Nullable Consumer<byte[], byte[]> probeConsumer;
+    private @Nullable Admin admin;
+
+    BrokerGroupState(Map<String, ?> consumerProperties, String group) {
+        this.properties = new HashMap<>(consumerProperties);
+        this.group = group;
+    }
+
+    @Override
+    public Map<TopicPartition, ClampedPosition> readClampedPositions() {
+        if (lookup == null) {
+            lookup = new PositionLookup(properties, group);
+        }
+        return lookup.readPositions(TIMEOUT);
+    }
+
+    @Override
+    public Optional<OffsetAndMetadata> readCommit(TopicPartition partition) {
+        return fetchOffset(group, partition);
+    }
+
+    @Override
+    public long findRecordOffset(TopicPartition partition, long offset) {
+        if (probeConsumer == null) {
+            Map<String, Object> probeProperties = new HashMap<>(properties);
+            probeProperties.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, clientId) -> clientId + "-probe");
+            probeConsumer = PositionLookup.createConsumer(probeProperties);
+        }
+        probeConsumer.assign(List.of(partition));
+        probeConsumer.seek(partition, offset);
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (deadlineNanos - System.nanoTime() > 0) {
+            ConsumerRecords<byte[], byte[]> records = probeConsumer.poll(POLL_TIMEOUT);
+            if (!records.isEmpty()) {
+                return records.iterator().next().offset();
+            }
+        }
+        throw new KafkaException("Read no record of " + partition + " from offset " + offset + " within " + TIMEOUT);
+    }
+
+    @Override
+    public long readReplayEnd(TopicPartition partition) {
+        return fetchOffset(REPLAY_GROUP_PREFIX + group, partition).map(OffsetAndMetadata::offset).orElse(0L);
+    }
+
+    @Override
+    public void writeReplayEnd(TopicPartition partition, long originOffset) {
+        awaitResult(getAdmin()
+                .alterConsumerGroupOffsets(REPLAY_GROUP_PREFIX + group, Map.of(partition, new OffsetAndMetadata(originOffset)))
+                .all());
+    }
+
+    @Override
+    public void close() {
+        if (admin != null) {
+            admin.close(Duration.ZERO);
+        }
+        if (probeConsumer != null) {
+            probeConsumer.close();
+        }
+        if (lookup != null) {
+            lookup.close();
+        }
+    }
+
+    private Optional<OffsetAndMetadata> fetchOffset(String groupId, TopicPartition partition) {
+        try {
+            return Optional.ofNullable(
+                    awaitResult(getAdmin().listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata()).get(partition));
+        } catch (GroupIdNotFoundException e) {
+            return Optional.empty();
+        }
+    }
+
+    private Admin getAdmin() {
+        if (admin == null) {
+            admin = Admin.create(properties);
+        }
+        return admin;
+    }
+
+    private <T> T awaitResult(KafkaFuture<T> future) {
+        try {
+            return future.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        } catch (ExecutionException | TimeoutException e) {
+            throw e.getCause() instanceof KafkaException cause
+                    ? cause
+                    : new KafkaException("An offset request for group '" + group + "' failed", e);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package io.sitemirror.client;
+
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** One group's state at the local site. Each method blocks for a bounded time, and throws a KafkaException on failure. */
+interface GroupState extends AutoCloseable {
+    Map<TopicPartition, ClampedPosition> readClampedPositions();
+
+    Optional<OffsetAndMetadata> readCommit(TopicPartition partition);
+
+    /** Returns the offset of the first retained record at or after {@code offset}, which must exist. */
+    long findRecordOffset(TopicPartition partition, long offset);
+
+    /** Returns the origin offset below which the group is replaying records on purpose, or 0. */
+    long readReplayEnd(TopicPartition partition);
+
+    void writeReplayEnd(TopicPartition partition, long originOffset);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,151 @@
+package io.sitemirror.client;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which fetched records a group has already processed. Not thread-safe.
+ *
+ * <p>An interceptor sees neither seeks nor assignments, so the decision is made whenever a partition's offsets do not
+ * continue. Dropping starts only if the consumer resumes at its group's commit, and that commit is the clamped position
+ * or a consumer's progress from it. Any other start below the unclamped position is a rewind. A rewind is stored before
+ * its first record is delivered, so that the partition's next consumer does not resume dropping.
+ */
+final class ProcessedRecordFilter implements AutoCloseable {
+    static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+    static final Duration FAILURE_BACKOFF = Duration.ofSeconds(60);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ProcessedRecordFilter.class);
+
+    private static final class PartitionState {
+        long nextOffset = -1;
+        boolean dropping;
+        /** A failure prevented the evaluation of a jump, which therefore counts as a rewind. */
+        boolean rewindPending;
+    }
+
+    private final Map<TopicPartition, PartitionState> partitions = new HashMap<>();
+    private final GroupState group;
+    private final LongSupplier nanoClock;
+    private Map<TopicPartition, ClampedPosition> clampedPositions = Map.of();
+    private long refreshDeadlineNanos;
+    private long retryDeadlineNanos;
+
+    ProcessedRecordFilter(GroupState group, LongSupplier nanoClock) {
+        this.group = group;
+        this.nanoClock = nanoClock;
+        refreshDeadlineNanos = nanoClock.getAsLong();
+        retryDeadlineNanos = refreshDeadlineNanos;
+    }
+
+    /** Returns the length of the prefix of {@code records} that must not be delivered. */
+    int countProcessedRecords(TopicPartition partition, List<? extends ConsumerRecord<?, ?>> records) {
+        if (records.isEmpty()) {
+            return 0;
+        }
+        PartitionState state = partitions.computeIfAbsent(partition, key -> new PartitionState());
+        ConsumerRecord<?, ?> first = records.get(0);
+        boolean jumped = first.offset() != state.nextOffset;
+        if ((jumped || state.dropping || state.rewindPending) && !tryUpdateState(partition, state, first)) {
+            state.dropping = false;
+            state.rewindPending |= jumped;
+        }
+        state.nextOffset = records.get(records.size() - 1).offset() + 1;
+        ClampedPosition position = state.dropping ? clampedPositions.get(partition) : null;
+        int count = 0;
+        while (position != null && count < records.size() && isProcessed(records.get(count), position)) {
+            count++;
+        }
+        state.dropping = count == records.size();
+        return count;
+    }
+
+    @Override
+    public void close() {
+        group.close();
+    }
+
+    private boolean tryUpdateState(TopicPartition partition, PartitionState state, ConsumerRecord<?, ?> first) {
+        if (nanoClock.getAsLong() - retryDeadlineNanos < 0) {
+            return false;
+        }
+        try {
+            Optional<OriginHeader> header = findHeader(first);
+            state.dropping = header.isPresent() && shouldDrop(partition, state, first, header.get().offset());
+            state.rewindPending = false;
+            return true;
+        } catch (KafkaException | IllegalArgumentException e) {
+            LOG.warn("Cannot access the group's state for {}; records processed at another site may repeat", partition, e);
+            retryDeadlineNanos = nanoClock.getAsLong() + FAILURE_BACKOFF.toNanos();
+            return false;
+        }
+    }
+
+    private boolean shouldDrop(TopicPartition partition, PartitionState state, ConsumerRecord<?, ?> first, long originOffset) {
+        boolean jumped = first.offset() != state.nextOffset;
+        if (nanoClock.getAsLong() - refreshDeadlineNanos >= 0 || (jumped && clampedPositions.containsKey(partition))) {
+            clampedPositions = group.readClampedPositions();
+            refreshDeadlineNanos = nanoClock.getAsLong() + REFRESH_INTERVAL.toNanos();
+        }
+        ClampedPosition position = clampedPositions.get(partition);
+        if (position == null) {
+            return false;
+        }
+        boolean rewound = state.rewindPending || first.offset() < state.nextOffset;
+        if (!rewound && state.dropping && isNextRecord(partition, state.nextOffset, first.offset())) {
+            return true;
+        }
+        if (!rewound && resumesAtCommit(partition, position, first.offset())) {
+            return originOffset >= group.readReplayEnd(partition);
+        }
+        group.writeReplayEnd(partition, position.unclamped().offset());
+        return false;
+    }
+
+    private boolean resumesAtCommit(TopicPartition partition, ClampedPosition position, long recordOffset) {
+        OffsetAndMetadata commit = group.readCommit(partition).orElse(null);
+        if (commit == null) {
+            return false;
+        }
+        boolean continuesClampedPosition = switch (position.getValidity(commit.offset())) {
+            case VALID -> true;
+            // A consumer's fetch position has a leader epoch; the target of an offset reset has none.
+            case UNCONFIRMED -> commit.leaderEpoch().isPresent() || isConfirmedAfterRefresh(partition, commit.offset());
+            case SUPERSEDED -> false;
+        };
+        // At the log's first record, resuming cannot be distinguished from seekToBeginning.
+        return continuesClampedPosition
+                && isNextRecord(partition, commit.offset(), recordOffset)
+                && !isNextRecord(partition, 0, recordOffset);
+    }
+
+    /** A worker may have advanced the clamped position between the reads of the position and of the commit. */
+    private boolean isConfirmedAfterRefresh(TopicPartition partition, long committedOffset) {
+        clampedPositions = group.readClampedPositions();
+        ClampedPosition position = clampedPositions.get(partition);
+        return position != null && position.committedOffset() == committedOffset;
+    }
+
+    /** Returns whether only markers and compaction gaps lie between {@code offset} and the record. */
+    private boolean isNextRecord(TopicPartition partition, long offset, long recordOffset) {
+        return offset == recordOffset || (offset < recordOffset && group.findRecordOffset(partition, offset) >= recordOffset);
+    }
+
+    private static boolean isProcessed(ConsumerRecord<?, ?> record, ClampedPosition position) {
+        return findHeader(record).filter(header -> header.isBefore(position.unclamped())).isPresent();
+    }
+
+    private static Optional<OriginHeader> findHeader(ConsumerRecord<?, ?> record) {
+        return OriginHeader.find(record.headers().toArray());
+    }
+}

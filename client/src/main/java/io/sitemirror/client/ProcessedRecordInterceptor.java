@@ -1,0 +1,71 @@
+package io.sitemirror.client;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drops the copied records that the consumer's group processed at another site before they arrived at this one. To use
+ * it, add this class to the consumer's {@code interceptor.classes}.
+ *
+ * <p>It delivers every record after a seek or an offset reset, and whenever it cannot read the group's state. It has no
+ * effect on a consumer without a {@code group.id}.
+ *
+ * @param <K> the key type
+ * @param <V> the value type
+ */
+public final class ProcessedRecordInterceptor<K, V> implements ConsumerInterceptor<K, V> {
+    /** False before kafka-clients 4.0. */
+    private static final boolean HAS_NEXT_OFFSETS = Arrays.stream(ConsumerRecords.class.getMethods())
+            .anyMatch(method -> method.getName().equals("nextOffsets"));
+
+    private @Nullable ProcessedRecordFilter filter;
+
+    @Override
+    public void configure(Map<String, ?> properties) {
+        if (properties.get(ConsumerConfig.GROUP_ID_CONFIG) instanceof String group) {
+            // Kafka's configuration parser also trims the group ID.
+            filter = new ProcessedRecordFilter(new BrokerGroupState(properties, group.trim()), System::nanoTime);
+        }
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // The only constructor before kafka-clients 4.0.
+    public ConsumerRecords<K, V> onConsume(ConsumerRecords<K, V> records) {
+        if (filter == null) {
+            return records;
+        }
+        Map<TopicPartition, List<ConsumerRecord<K, V>>> delivered = new LinkedHashMap<>();
+        int totalDroppedCount = 0;
+        for (TopicPartition partition : records.partitions()) {
+            List<ConsumerRecord<K, V>> fetched = records.records(partition);
+            int droppedCount = filter.countProcessedRecords(partition, fetched);
+            totalDroppedCount += droppedCount;
+            if (droppedCount < fetched.size()) {
+                delivered.put(partition, fetched.subList(droppedCount, fetched.size()));
+            }
+        }
+        if (totalDroppedCount == 0) {
+            return records;
+        }
+        return HAS_NEXT_OFFSETS ? new ConsumerRecords<>(delivered, records.nextOffsets()) : new ConsumerRecords<>(delivered);
+    }
+
+    @Override
+    public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+    @Override
+    public void close() {
+        if (filter != null) {
+            filter.close();
+        }
+    }
+}

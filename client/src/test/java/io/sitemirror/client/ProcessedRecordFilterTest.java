@@ -1,0 +1,189 @@
+package io.sitemirror.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The copy has offsets 0 to 99. The group's position was clamped to 20, and it has processed the records below 80. */
+class ProcessedRecordFilterTest {
+    private static final TopicPartition PARTITION = new TopicPartition("north.orders", 0);
+    private static final Uuid TOPIC_ID = new Uuid(1, 2);
+    private static final long ORIGIN_BASE_OFFSET = 1_000;
+    private static final OriginPosition UNCLAMPED = new OriginPosition(TOPIC_ID, 5, ORIGIN_BASE_OFFSET + 80);
+
+    private final TreeMap<Long, ConsumerRecord<String, String>> log = new TreeMap<>();
+    private Map<TopicPartition, ClampedPosition> positions = Map.of(PARTITION, new ClampedPosition(UNCLAMPED, 20));
+    private OffsetAndMetadata commit = new OffsetAndMetadata(20);
+    private long replayEnd;
+    private long nowNanos;
+    private int lookupCount;
+    private boolean unavailable;
+    private ProcessedRecordFilter filter;
+
+    @BeforeEach
+    void createLogAndConsumer() {
+        for (long offset = 0; offset < 100; offset++) {
+            putRecord(offset, new OriginHeader(TOPIC_ID, 5, ORIGIN_BASE_OFFSET + offset));
+        }
+        restartConsumer();
+    }
+
+    @Test
+    void dropsExactlyTheProcessedRecords() {
+        assertThat(countDropped(20, 50)).isEqualTo(30);
+        assertThat(countDropped(50, 90)).isEqualTo(30);
+        assertThat(countDropped(90, 100)).isZero();
+    }
+
+    @Test
+    void continuesAcrossMarkers() {
+        log.keySet().removeAll(List.of(20L, 50L));
+
+        assertThat(countDropped(20, 50)).isEqualTo(29);
+        assertThat(countDropped(50, 90)).isEqualTo(29);
+    }
+
+    @Test
+    void nextConsumerContinuesFromACommitThatNoWorkerHasRead() {
+        commitFetchPosition(50);
+
+        assertThat(countDropped(50, 90)).isEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 19, 21, 60})
+    void deliversAfterASeekBeforeTheFirstPoll(long offset) {
+        assertThat(countDropped(offset, 70)).isZero();
+        assertThat(countDropped(70, 100)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 20, 49, 51})
+    void deliversAfterASeekWhileDroppingAndAfterARestart(long offset) {
+        countDropped(20, 50);
+
+        assertThat(countDropped(offset, 60)).isZero();
+        commitFetchPosition(60);
+        restartConsumer();
+        assertThat(countDropped(60, 100)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10, 60})
+    void deliversAfterAnOffsetResetThatNoWorkerHasRead(long offset) {
+        commit = new OffsetAndMetadata(offset);
+
+        assertThat(countDropped(offset, 100)).isZero();
+    }
+
+    @Test
+    void deliversFromTheFirstRecordOfTheLog() {
+        log.headMap(20L).clear();
+
+        assertThat(countDropped(20, 100)).isZero();
+    }
+
+    @Test
+    void stopsDroppingAfterARewindAtAnotherSite() {
+        countDropped(20, 50);
+        positions = Map.of();
+        nowNanos += ProcessedRecordFilter.REFRESH_INTERVAL.toNanos();
+
+        assertThat(countDropped(50, 100)).isZero();
+    }
+
+    @Test
+    void deliversRecordsThatReplacedALostOriginTail() {
+        putRecord(40, new OriginHeader(TOPIC_ID, 6, ORIGIN_BASE_OFFSET + 40));
+
+        assertThat(countDropped(20, 100)).isEqualTo(20);
+    }
+
+    @Test
+    void deliversDuringAFailureAndStoresThePossibleRewindAfterIt() {
+        unavailable = true;
+        assertThat(countDropped(20, 30)).isZero();
+        assertThat(countDropped(30, 40)).isZero();
+        assertThat(lookupCount).isEqualTo(1);
+
+        unavailable = false;
+        nowNanos += ProcessedRecordFilter.FAILURE_BACKOFF.toNanos();
+        assertThat(countDropped(40, 50)).isZero();
+        assertThat(replayEnd).isEqualTo(UNCLAMPED.offset());
+    }
+
+    @Test
+    void sendsNoRequestsOncePastTheCheckpoint() {
+        countDropped(20, 90);
+        lookupCount = 0;
+        nowNanos += ProcessedRecordFilter.REFRESH_INTERVAL.toNanos();
+
+        countDropped(90, 100);
+
+        assertThat(lookupCount).isZero();
+    }
+
+    private int countDropped(long startOffset, long endOffset) {
+        return filter.countProcessedRecords(PARTITION, List.copyOf(log.subMap(startOffset, endOffset).values()));
+    }
+
+    private void commitFetchPosition(long offset) {
+        commit = new OffsetAndMetadata(offset, Optional.of(0), "");
+    }
+
+    private void putRecord(long offset, OriginHeader header) {
+        ConsumerRecord<String, String> record = new ConsumerRecord<>(PARTITION.topic(), 0, offset, "key", "value");
+        record.headers().add(OriginHeader.KEY, header.encode());
+        log.put(offset, record);
+    }
+
+    private void restartConsumer() {
+        filter = new ProcessedRecordFilter(new InMemoryGroupState(), () -> nowNanos);
+    }
+
+    private final class InMemoryGroupState implements GroupState {
+        @Override
+        public Map<TopicPartition, ClampedPosition> readClampedPositions() {
+            lookupCount++;
+            if (unavailable) {
+                throw new TimeoutException("The brokers are unavailable");
+            }
+            return positions;
+        }
+
+        @Override
+        public Optional<OffsetAndMetadata> readCommit(TopicPartition partition) {
+            return Optional.of(commit);
+        }
+
+        @Override
+        public long findRecordOffset(TopicPartition partition, long offset) {
+            return log.ceilingKey(offset);
+        }
+
+        @Override
+        public long readReplayEnd(TopicPartition partition) {
+            return replayEnd;
+        }
+
+        @Override
+        public void writeReplayEnd(TopicPartition partition, long originOffset) {
+            replayEnd = originOffset;
+        }
+
+        @Override
+        public void close() {}
+    }
+}
