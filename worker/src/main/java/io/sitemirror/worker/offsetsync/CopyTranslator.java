@@ -15,7 +15,7 @@ final class CopyTranslator extends PartitionTranslator {
     /** Longer than the delay of progress records, which usually makes the lookup unnecessary. */
     private static final Duration END_LOOKUP_DELAY = Duration.ofSeconds(2);
 
-    private final HeaderCache headers;
+    private final HeaderSearch headers;
     private Uuid originTopicId;
     private OffsetMap storedMap;
     /** The stored version from which {@code search} was derived. */
@@ -32,7 +32,7 @@ final class CopyTranslator extends PartitionTranslator {
             OffsetMap storedMap,
             Runnable changeListener) {
         super(reader, leaderEpochs, END_LOOKUP_DELAY, changeListener);
-        this.headers = new HeaderCache(reader, log, headerBudget, this::onLookupComplete);
+        this.headers = new HeaderSearch(reader, log, headerBudget, this::onLookupComplete);
         this.originTopicId = originTopicId;
         this.storedMap = storedMap;
     }

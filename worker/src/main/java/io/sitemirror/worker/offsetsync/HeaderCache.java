@@ -1,5 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
+import java.util.Objects;
+
 import io.sitemirror.client.OriginHeader;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -44,14 +46,14 @@ final class HeaderCache {
     private final PartitionReader reader;
     private final LocalLog log;
     private final Budget budget;
-    private final Runnable onLoaded;
+    
     private boolean loading;
 
-    HeaderCache(PartitionReader reader, LocalLog log, Budget budget, Runnable onLoaded) {
+    HeaderCache(PartitionReader reader, LocalLog log, Budget budget) {
         this.reader = reader;
         this.log = log;
         this.budget = budget;
-        this.onLoaded = onLoaded;
+        
     }
 
     List<OffsetRange> getRanges() {
@@ -64,24 +66,16 @@ final class HeaderCache {
         loading = false;
     }
 
-    /**
-     * Reads the headers around {@code targetOffset}, unless a read is in progress.
-     *
-     * @param minOffset the start of the unmapped offsets
-     * @param next the range that follows the unmapped offsets
-     */
-    void loadWindow(long minOffset, long targetOffset, OffsetRange next) {
-        if (!loading) {
-            loading = true;
-            int margin = budget.maxWindowRangeCount / 8;
-            long startOffset = Math.max(minOffset, targetOffset - margin);
-            reader.scanHeaders(
-                    startOffset,
-                    next.emptyFromOffset(),
-                    log.getLeaderEpoch(),
-                    new WindowLoader(startOffset, targetOffset + margin, next));
-        }
-    }
+boolean isLoading() { return loading; }
+
+/** Reads the headers around {@code probeOffset}, an unmapped offset of {@code split}. No read may be in progress. */
+void loadWindow(RangeSplit split, long probeOffset, Runnable onFinished) {
+loading = true;
+OffsetRange next = Objects.requireNonNull(split.next());
+int margin = budget.maxWindowRangeCount / 8;
+long startOffset = Math.max(split.getUnmappedStartOffset(log.getStartOffset()), probeOffset - margin);
+reader.scanHeaders(startOffset, next.emptyFromOffset(), log.getLeaderEpoch(), new WindowLoader(startOffset, probeOffset + margin, next, onFinished));
+}
 
     /** Returns a view of the ranges that start from {@code first} up to and including {@code last}. */
     private List<OffsetRange> getSublist(OffsetRange first, OffsetRange last) {
@@ -90,20 +84,19 @@ final class HeaderCache {
         return ranges.subList(firstIndex < 0 ? ~firstIndex : firstIndex, lastIndex < 0 ? ~lastIndex : lastIndex + 1);
     }
 
-    private void finishLoading() {
-        loading = false;
-        onLoaded.run();
-    }
+    
 
     private final class WindowLoader implements PartitionReader.HeaderListener {
         private final RangeAccumulator accumulator;
         private final long minEndOffset;
         private final OffsetRange next;
+private final Runnable onFinished;
 
-        WindowLoader(long startOffset, long minEndOffset, OffsetRange next) {
+        WindowLoader(long startOffset, long minEndOffset, OffsetRange next, Runnable onFinished) {
             this.accumulator = new RangeAccumulator(List.of(), startOffset, budget.maxWindowRangeCount);
             this.minEndOffset = minEndOffset;
             this.next = next;
+this.onFinished = onFinished;
         }
 
         @Override
@@ -133,7 +126,9 @@ final class HeaderCache {
         @Override
         public void onLogChanged() {
             log.refreshStartOffset();
-            reader.schedule(RETRY_BACKOFF, HeaderCache.this::finishLoading);
-        }
+            reader.schedule(RETRY_BACKOFF, this::finishLoading);
+}
+
+private void finishLoading() { loading = false; onFinished.run(); }
     }
 }

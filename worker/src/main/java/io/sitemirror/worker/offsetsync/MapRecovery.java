@@ -58,8 +58,7 @@ final class MapRecovery implements Cancellable {
     }
 
     private void replayHeaders(OffsetMap storedMap, long logStartOffset, long validEndOffset, long endOffset) {
-        // Below the log start, the stored map is the only evidence of what was copied.
-        OffsetMap validMap = storedMap.truncateTo(Math.min(endOffset, Math.max(validEndOffset, logStartOffset)));
+OffsetMap validMap = storedMap.truncateTo(Math.min(endOffset, validEndOffset));
         OffsetMapBuilder builder = new OffsetMapBuilder(validMap, leaderEpoch);
         PartitionReader.HeaderListener listener = new PartitionReader.HeaderListener() {
             @Override

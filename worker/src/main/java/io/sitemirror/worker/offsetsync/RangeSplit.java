@@ -11,18 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param next the first range with a record that the consumer has not read
  */
 record RangeSplit(@Nullable OffsetRange previous, @Nullable OffsetRange next) {
-    /**
-     * Finds the split by binary search.
-     *
-     * @param boundary returns the copy offset below which the consumer has read a range's records
-     */
-    static RangeSplit find(List<OffsetRange> ranges, ToLongFunction<OffsetRange> boundary) {
+    /** Finds the split by binary search. */
+    static RangeSplit find(List<OffsetRange> ranges, SplitQuery query) {
         int low = 0;
         int high = ranges.size();
         while (low < high) {
             int middle = (low + high) >>> 1;
             OffsetRange range = ranges.get(middle);
-            long offset = boundary.applyAsLong(range);
+            long offset = query.getBoundary(range);
             if (offset >= range.getCopyEndOffset()) {
                 low = middle + 1;
             } else if (offset <= range.copyOffset()) {

@@ -1,0 +1,191 @@
+package io.sitemirror.worker.offsetsync;
+
+import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
+import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
+import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test starts with a copy that holds a fence marker and, at offsets 1 to 10, the origin offsets 100 to 109. */
+class OffsetSyncScenarioTest {
+    private final SimulatedSyncSite site = new SimulatedSyncSite(new Random(0));
+    private final SimulatedLog copy = site.cluster.getLog(COPY);
+    private final SimulatedLog origin = site.cluster.getLog(ORIGIN);
+    private Worker sink;
+    private PartitionRecorder recorder;
+
+    @BeforeEach
+    void copyTenRecords() {
+        takeOver();
+        assertThat(recorder.getResumePosition()).isNull();
+        recorder.recordStart(createPosition(100));
+        copyRecords(100, 110);
+        site.advanceSeconds(1);
+    }
+
+    @Test
+    void clampsBeyondTheProgressAndIsExactAfterTrailingMarkers() {
+        assertThat(toLocal(112)).isEqualTo(new LocalPosition(11, Kind.CLAMPED));
+
+        recorder.recordProgress(createPosition(112));
+
+        assertThat(toLocal(112)).isEqualTo(new LocalPosition(11, Kind.EXACT));
+        assertThat(toOrigin(11, -1)).isEqualTo(createPosition(112));
+    }
+
+    @Test
+    void consumerAtTheEndHasNotPassedRecordsThatWereNeverCopied() {
+        recorder.recordLoss(createPosition(200));
+
+        assertThat(toOrigin(11, -1)).isEqualTo(createPosition(110));
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(200));
+    }
+
+    @Test
+    void resumesAndTranslatesAfterRetentionEmptiedTheCopy() {
+        sink.process.kill();
+        copy.deleteRecordsBefore(11);
+
+        takeOver();
+
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(110));
+        assertThat(toLocal(110)).isEqualTo(new LocalPosition(12, Kind.EXACT));
+        assertThat(toLocal(105)).isEqualTo(new LocalPosition(11, Kind.RAISED));
+    }
+
+    @Test
+    void clampsToATruncatedCopyBeforeAnySinkNoticesTheTruncation() {
+        copy.truncate(6);
+
+        assertThat(toLocal(108)).isEqualTo(new LocalPosition(6, Kind.CLAMPED));
+        assertThat(toOrigin(9, -1)).isEqualTo(createPosition(105));
+    }
+
+    @Test
+    void commitInALostTailConvertsToThePointOfTruncation() {
+        copy.truncate(6);
+        recorder.close();
+        takeOver();
+        copyRecords(105, 120);
+
+        assertThat(toOrigin(9, 0)).isEqualTo(createPosition(105));
+        assertThat(toOrigin(9, 1)).isEqualTo(createPosition(107));
+    }
+
+    @Test
+    void ignoresALeaderEpochOfAnotherClusterAndClampsACommitBeyondTheOriginEnd() {
+        origin.appendMarker(SimulatedSyncSite.PRODUCER, true);
+
+        OriginPosition position = translate(translator -> translator.toOrigin(ORIGIN, 500, 77));
+
+        assertThat(position).isEqualTo(createPosition(1));
+    }
+
+    @Test
+    void zombieSnapshotDoesNotSurviveCompaction() {
+        Worker zombie = sink;
+        zombie.process.pause();
+        takeOver();
+        copyRecords(110, 120);
+        site.advanceSeconds(20);
+
+        zombie.process.resume();
+        site.advanceSeconds(1);
+        compactSyncTopic();
+
+        assertThat(toLocal(115)).isEqualTo(new LocalPosition(17, Kind.EXACT));
+    }
+
+    @Test
+    void runningWorkerRefillsARecreatedSyncTopic() {
+        site.advanceSeconds(20);
+
+        site.cluster.createTopic(SyncTopic.NAME, SyncTopic.PARTITION_COUNT);
+
+        assertThat(toLocal(105)).isEqualTo(new LocalPosition(6, Kind.EXACT));
+    }
+
+    @Test
+    void takeoverRebuildsLostSyncsFromHeaders() {
+        sink.process.kill();
+        site.cluster.createTopic(SyncTopic.NAME, SyncTopic.PARTITION_COUNT);
+
+        takeOver();
+
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(110));
+        assertThat(toLocal(105)).isEqualTo(new LocalPosition(6, Kind.EXACT));
+    }
+
+    @Test
+    void removesSyncsOnlyAfterTheirTopicWasDeleted() {
+        sink.process.kill();
+        Worker worker = site.startWorker();
+        site.scheduler.advanceTime(SyncStore.CLEANUP_INTERVAL.multipliedBy(3));
+        assertThat(worker.store.getIndex().getCopies()).hasSize(1);
+
+        site.recreateTopic(COPY);
+        site.scheduler.advanceTime(SyncStore.CLEANUP_INTERVAL.multipliedBy(3));
+        compactSyncTopic();
+
+        assertThat(worker.store.getIndex().getCopies()).isEmpty();
+        assertThat(site.getSyncLog(SyncTopic.SNAPSHOT_PARTITION).getRecordHistory()).singleElement().matches(record -> record.value() == null);
+    }
+
+    @Test
+    void reportsAndIgnoresAnInvalidRecord() {
+        sink.append(SyncTopic.SNAPSHOT_PARTITION, new byte[] {9}, new byte[] {9}, error -> {});
+
+        assertThat(toLocal(105)).isEqualTo(new LocalPosition(6, Kind.EXACT));
+        assertThat(sink.problems.getProblems()).extracting(Problem::kind).containsExactly("offset_sync_invalid");
+    }
+
+    private void takeOver() {
+        recorder = null;
+        sink = site.startWorker();
+        sink.takeOver(opened -> recorder = opened);
+        site.advanceSeconds(1);
+    }
+
+    private void copyRecords(long startOffset, long endOffset) {
+        for (long offset = startOffset; offset < endOffset; offset++) {
+            site.copyRecord(recorder, new OriginHeader(origin.getTopicId(), 0, offset));
+        }
+    }
+
+    private void compactSyncTopic() {
+        site.compactSyncLog(SyncTopic.SNAPSHOT_PARTITION);
+        site.compactSyncLog(SyncTopic.PROGRESS_PARTITION);
+    }
+
+    private OriginPosition createPosition(long offset) {
+        return new OriginPosition(origin.getTopicId(), 0, offset);
+    }
+
+    private LocalPosition toLocal(long originOffset) {
+        return translate(translator -> translator.toLocal(COPY, createPosition(originOffset)));
+    }
+
+    private OriginPosition toOrigin(long offset, int leaderEpoch) {
+        return translate(translator -> translator.toOrigin(COPY, offset, leaderEpoch));
+    }
+
+    /** Returns the result that a newly started worker has after five seconds. */
+    private <T> T translate(Function<OffsetTranslator, T> query) {
+        Worker worker = site.startWorker();
+        AtomicReference<T> result = new AtomicReference<>(query.apply(worker.translator));
+        worker.translator.setChangeListener(partition -> result.set(query.apply(worker.translator)));
+        site.advanceSeconds(5);
+        worker.process.kill();
+        return result.get();
+    }
+}

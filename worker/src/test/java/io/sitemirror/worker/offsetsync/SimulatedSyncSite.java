@@ -1,0 +1,156 @@
+package io.sitemirror.worker.offsetsync;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.testing.ManualScheduler;
+import io.sitemirror.worker.testing.SimulatedCluster;
+import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.testing.SimulatedProcess;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+
+/** A simulated cluster that holds one origin partition, its copy and the sync topic, with workers that use them. */
+final class SimulatedSyncSite {
+    static final TopicPartition ORIGIN = new TopicPartition("orders", 0);
+    static final TopicPartition COPY = new TopicPartition("north.orders", 0);
+    static final ProducerIdentity PRODUCER = new ProducerIdentity("producer", 1, (short) 0);
+
+    final ManualScheduler scheduler = new ManualScheduler();
+    final SimulatedCluster cluster;
+    final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
+    UnaryOperator<LogReader> readerDecorator = UnaryOperator.identity();
+
+    SimulatedSyncSite(Random random) {
+        cluster = new SimulatedCluster(scheduler, random);
+        cluster.createTopic(SyncTopic.NAME, SyncTopic.PARTITION_COUNT);
+        cluster.createTopic(ORIGIN.topic(), 1);
+        recreateTopic(COPY);
+    }
+
+    static TopicCatalog createCatalog(TopicIdPartition origin, TopicIdPartition copy) {
+        OriginTopic originTopic = new OriginTopic("north", origin.topic(), origin.topicId(), 1, Map.of());
+        RemoteTopic remoteTopic = new RemoteTopic(originTopic, copy.topic(), copy.topicId(), 1, 1 << 20, true);
+        return new TopicCatalog(true, Map.of(origin.topic(), originTopic), Map.of(copy.topic(), remoteTopic), Map.of());
+    }
+
+    void recreateTopic(TopicPartition partition) {
+        cluster.createTopic(partition.topic(), 1);
+        catalog.set(createCatalog(getIdPartition(ORIGIN), getIdPartition(COPY)));
+    }
+
+    TopicIdPartition getIdPartition(TopicPartition partition) {
+        return new TopicIdPartition(cluster.getLog(partition).getTopicId(), partition);
+    }
+
+    SimulatedLog getSyncLog(int partition) {
+        return cluster.getLog(new TopicPartition(SyncTopic.NAME, partition));
+    }
+
+    void compactSyncLog(int partition) {
+        Map<ByteBuffer, Long> lastOffsets = new HashMap<>();
+        getSyncLog(partition).getRecordHistory().forEach(record -> lastOffsets.put(record.key(), record.offset()));
+        getSyncLog(partition).compact(record -> record.offset() < lastOffsets.get(record.key()));
+    }
+
+    /** Appends one record to the copy and records it, as a sink does, and returns its offset. */
+    long copyRecord(PartitionRecorder recorder, OriginHeader header) {
+        SimulatedLog log = cluster.getLog(COPY);
+        Header[] headers = {new RecordHeader(OriginHeader.KEY, header.encode())};
+        long offset = log.appendRecords(List.of(new LogRecord(0, 0, null, null, headers)));
+        recorder.recordAppend(offset, header.leaderEpoch(), header.offset());
+        recorder.recordCopyEnd(offset + 1, log.getLeaderEpoch());
+        return offset;
+    }
+
+    void advanceSeconds(long seconds) {
+        scheduler.advanceTime(Duration.ofSeconds(seconds));
+    }
+
+    Worker startWorker() {
+        return new Worker();
+    }
+
+    /** One process with the production store, recorder and translator. */
+    final class Worker implements SyncTopic, LeaderEpochs {
+        final SimulatedProcess process = new SimulatedProcess(scheduler, Duration.ZERO);
+        final ProblemRegistry problems = new ProblemRegistry();
+        private final LogReader reader = readerDecorator.apply(cluster.createLogReader(process));
+        final SyncStore store = new SyncStore(process, reader, this, catalog, problems);
+        final OffsetTranslator translator =
+                new SiteTranslator(process, reader, this, store, catalog, new HeaderCache.Budget(64, 8), problems);
+        private final SyncRecorder recorder = new BatchingSyncRecorder(process, reader, store, problems);
+        private final List<Runnable> updateListeners = new ArrayList<>();
+        private Map<TopicIdPartition, Integer> leaderEpochs = Map.of();
+        private boolean updatePending;
+
+        /** Appends a fence marker to the copy and opens its recorder. */
+        void takeOver(Consumer<PartitionRecorder> onOpen) {
+            SimulatedLog log = cluster.getLog(COPY);
+            log.appendMarker(PRODUCER, true);
+            recorder.open(getIdPartition(COPY), log.getEndOffset() - 1, log.getLeaderEpoch(), onOpen);
+        }
+
+        @Override
+        public void ensureExists(Consumer<Uuid> onReady) {
+            onReady.accept(getSyncLog(0).getTopicId());
+        }
+
+        @Override
+        public void append(int partition, byte[] key, byte[] value, Consumer<Exception> onCompletion) {
+            LogRecord record =
+                    new LogRecord(0, 0, ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value), new Header[0]);
+            cluster.sendRequest(
+                    process,
+                    () -> getSyncLog(partition).appendRecords(List.of(record)),
+                    offset -> onCompletion.accept(null),
+                    onCompletion::accept);
+        }
+
+        @Override
+        public int getLeaderEpoch(TopicIdPartition partition) {
+            return leaderEpochs.getOrDefault(partition, -1);
+        }
+
+        @Override
+        public void requestUpdate() {
+            if (!updatePending) {
+                updatePending = true;
+                process.schedule(Duration.ofMillis(50), () -> {
+                    updatePending = false;
+                    leaderEpochs = Map.of(
+                            getIdPartition(ORIGIN), cluster.getLog(ORIGIN).getLeaderEpoch(),
+                            getIdPartition(COPY), cluster.getLog(COPY).getLeaderEpoch());
+                    updateListeners.forEach(Runnable::run);
+                });
+            }
+        }
+
+        @Override
+        public void addUpdateListener(Runnable listener) {
+            updateListeners.add(listener);
+        }
+
+        @Override
+        public void removeTopic(String topic) {}
+    }
+}

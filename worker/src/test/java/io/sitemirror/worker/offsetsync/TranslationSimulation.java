@@ -1,0 +1,291 @@
+package io.sitemirror.worker.offsetsync;
+
+import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
+import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * Copies an origin under random faults, and compares translations with {@link OriginHistory}. A query is repeated only
+ * when the change listener is called, so a missing notification fails like a wrong result.
+ */
+final class TranslationSimulation {
+    private static final int ROUND_COUNT = 4;
+    private static final int STEPS_PER_ROUND = 12;
+    private static final int QUERIES_PER_ROUND = 8;
+
+    final SimulatedSyncSite site;
+    private final Random random;
+    private final OriginHistory history = new OriginHistory();
+    private final double gapProbability;
+    /** The origin entry at each copy offset, including those that compaction or retention removed. */
+    private final TreeMap<Long, OriginHeader> copiedEntries = new TreeMap<>();
+
+    private final List<Query<LocalPosition>> localQueries = new ArrayList<>();
+    private final List<Query<OriginPosition>> originQueries = new ArrayList<>();
+    private Worker sinkWorker;
+    private Worker translatorWorker;
+    private PartitionRecorder recorder;
+    private int takeoverCount;
+
+    /** {@code argument} is the last read entry number for a local query, and the offset for an origin query. */
+    private static final class Query<T> {
+        final TopicPartition partition;
+        final int argument;
+        final Supplier<T> call;
+        T result;
+
+        Query(TopicPartition partition, int argument, Supplier<T> call) {
+            this.partition = partition;
+            this.argument = argument;
+            this.call = call;
+            result = call.get();
+        }
+
+        void repeatFor(TopicPartition changedPartition) {
+            if (partition.equals(changedPartition)) {
+                result = call.get();
+            }
+        }
+
+        @Override
+        public String toString() {
+            return partition + ", argument " + argument + ": " + result;
+        }
+    }
+
+    TranslationSimulation(long seed) {
+        random = new Random(new Random(seed).nextLong());
+        site = new SimulatedSyncSite(random);
+        gapProbability = List.of(0.0, 0.05, 0.5, 0.5).get(random.nextInt(4));
+    }
+
+    void run() {
+        history.appendEntry(getLog(ORIGIN), false);
+        sinkWorker = site.startWorker();
+        takeOver();
+        restartTranslator();
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            site.cluster.setFaultProbability(0.02);
+            for (int step = 0; step < STEPS_PER_ROUND; step++) {
+                for (int count = random.nextInt(20); count >= 0; count--) {
+                    history.appendEntry(getLog(ORIGIN), random.nextDouble() < gapProbability);
+                }
+                copyEntries(random.nextInt(30));
+                addLocalQuery(random.nextInt(4) == 0 ? ORIGIN : COPY);
+                injectFault();
+                site.scheduler.advanceTime(Duration.ofMillis(random.nextInt(400)));
+            }
+            site.cluster.setFaultProbability(0);
+            site.advanceSeconds(6);
+            copyEntries(random.nextBoolean() ? Integer.MAX_VALUE : 1);
+            site.advanceSeconds(20);
+            checkTranslations();
+        }
+    }
+
+    private void injectFault() {
+        TopicPartition partition = random.nextBoolean() ? ORIGIN : COPY;
+        SimulatedLog log = getLog(partition);
+        int syncPartition = random.nextInt(SyncTopic.PARTITION_COUNT);
+        switch (random.nextInt(36)) {
+            case 0, 1, 2 -> log.electLeader();
+            case 3, 4, 5 -> {
+                log.truncate(Math.max(log.getStartOffset(), log.getEndOffset() - random.nextInt(40)));
+                refenceAfterLoss(partition);
+            }
+            case 6 -> {
+                site.recreateTopic(partition);
+                history.appendEntry(getLog(ORIGIN), false);
+                refenceAfterLoss(partition);
+            }
+            case 7, 8 -> log.deleteRecordsBefore(log.getStartOffset() + random.nextInt(60));
+            case 9, 10 -> log.compact(record -> random.nextInt(3) == 0);
+            case 11, 12 -> {
+                sinkWorker.process.kill();
+                sinkWorker = site.startWorker();
+                takeOver();
+            }
+            case 13, 14 -> {
+                sinkWorker.process.pause();
+                site.scheduler.schedule(Duration.ofMillis(random.nextInt(15_000)), sinkWorker.process::resume);
+                sinkWorker = site.startWorker();
+                takeOver();
+            }
+            case 15 -> restartTranslator();
+            case 16, 17 -> site.compactSyncLog(syncPartition);
+            case 18 -> losePower(syncPartition);
+            default -> {
+                return;
+            }
+        }
+        translatorWorker.requestUpdate();
+    }
+
+    private void losePower(int syncPartition) {
+        site.getSyncLog(syncPartition).truncate(site.getSyncLog(syncPartition).getEndOffset() - random.nextInt(5));
+        sinkWorker.process.kill();
+        sinkWorker = site.startWorker();
+        takeOver();
+        restartTranslator();
+    }
+
+    private void refenceAfterLoss(TopicPartition partition) {
+        if (partition.equals(COPY)) {
+            copiedEntries.tailMap(getLog(COPY).getEndOffset()).clear();
+            if (recorder != null) {
+                recorder.close();
+            }
+            takeOver();
+        }
+    }
+
+    private void takeOver() {
+        int takeover = ++takeoverCount;
+        recorder = null;
+        sinkWorker.takeOver(opened -> {
+            if (takeover == takeoverCount) {
+                recorder = opened;
+            }
+        });
+    }
+
+    private void restartTranslator() {
+        if (translatorWorker != null) {
+            translatorWorker.process.kill();
+        }
+        translatorWorker = site.startWorker();
+        translatorWorker.translator.setChangeListener(this::repeatQueries);
+        List.of(ORIGIN, COPY).forEach(this::repeatQueries);
+    }
+
+    /** Plays the source and the sink, which rely on the recorder for the resume position. */
+    private void copyEntries(int maxCount) {
+        if (recorder == null) {
+            return;
+        }
+        SimulatedLog origin = getLog(ORIGIN);
+        Uuid topicId = origin.getTopicId();
+        OriginPosition logStart = new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, origin.getStartOffset());
+        OriginPosition position = recorder.getResumePosition();
+        if (position == null || !position.topicId().equals(topicId)) {
+            recorder.recordStart(logStart);
+        } else if (position.leaderEpoch() >= 0) {
+            LogPosition epochEnd = origin.findEpochEnd(position.leaderEpoch());
+            if (epochEnd.offset() < position.offset()) {
+                recorder.recordStart(new OriginPosition(topicId, epochEnd.leaderEpoch(), epochEnd.offset()));
+            }
+        }
+        recorder.recordLoss(logStart);
+        for (LogBatch batch : origin.getBatches(recorder.getResumePosition().offset(), maxCount)) {
+            OriginHeader entry = OriginHistory.getCoordinates(origin, batch);
+            if (!batch.readRecords().isEmpty()) {
+                copiedEntries.put(site.copyRecord(recorder, entry), entry);
+            }
+            recorder.recordProgress(entry.getNextPosition());
+        }
+    }
+
+    private void addLocalQuery(TopicPartition partition) {
+        int entryCount = history.getEntryCount();
+        int number = entryCount - 1 - random.nextInt(random.nextBoolean() ? entryCount : Math.min(entryCount, 10));
+        localQueries.add(new Query<>(
+                partition, number, () -> translatorWorker.translator.toLocal(partition, history.getPositionAfter(number))));
+    }
+
+    private void addOriginQuery(TopicPartition partition) {
+        int offset = (int) random.nextLong(getLog(partition).getStartOffset(), getLog(partition).getEndOffset() + 1);
+        originQueries.add(new Query<>(partition, offset, () -> translatorWorker.translator.toOrigin(partition, offset, -1)));
+    }
+
+    private void repeatQueries(TopicPartition partition) {
+        localQueries.forEach(query -> query.repeatFor(partition));
+        originQueries.forEach(query -> query.repeatFor(partition));
+    }
+
+    private void checkTranslations() {
+        assertThat(recorder).as("recorder after a takeover").isNotNull();
+        if (random.nextInt(3) == 0) {
+            site.compactSyncLog(SyncTopic.SNAPSHOT_PARTITION);
+            site.compactSyncLog(SyncTopic.PROGRESS_PARTITION);
+            restartTranslator();
+        }
+        for (int count = 0; count < QUERIES_PER_ROUND; count++) {
+            addOriginQuery(count % 4 == 0 ? ORIGIN : COPY);
+        }
+        site.advanceSeconds(2);
+        Map<TopicPartition, TreeMap<Long, Integer>> records = Map.of(ORIGIN, readNumbers(ORIGIN), COPY, readNumbers(COPY));
+        checkCopy(records.get(ORIGIN), records.get(COPY));
+        for (Query<LocalPosition> query : localQueries) {
+            SimulatedLog log = getLog(query.partition);
+            assertThat(query.result).as("%s", query).isNotNull();
+            assertThat(query.result.offset()).as("%s", query).isBetween(log.getStartOffset(), log.getEndOffset());
+            boolean exact = query.partition.equals(ORIGIN) || hasIncarnationOf(records.get(COPY), query.argument);
+            checkSplit(records.get(query.partition), query.result.offset(), query.argument, exact, query);
+        }
+        for (Query<OriginPosition> query : originQueries) {
+            assertThat(query.result).as("%s", query).isNotNull();
+            checkSplit(records.get(query.partition), query.argument, history.findLastReadNumber(query.result), true, query);
+        }
+        originQueries.clear();
+    }
+
+    /** Checks that the resume positions caused neither a duplicate nor a gap. */
+    private void checkCopy(TreeMap<Long, Integer> originRecords, TreeMap<Long, Integer> copyRecords) {
+        assertThat(List.copyOf(copyRecords.values())).isSorted().hasSameSizeAs(Set.copyOf(copyRecords.values()));
+        Set<Integer> missing = new HashSet<>(originRecords.headMap(recorder.getResumePosition().offset()).values());
+        copiedEntries.values().forEach(entry -> missing.remove(history.getNumber(entry)));
+        assertThat(missing).as("records before the resume position that were not copied").isEmpty();
+    }
+
+    private void checkSplit(TreeMap<Long, Integer> records, long offset, int lastReadNumber, boolean exact, Query<?> query) {
+        Map.Entry<Long, Integer> previous = records.lowerEntry(offset);
+        if (previous != null) {
+            assertThat(previous.getValue()).as("skipped record: %s", query).isLessThanOrEqualTo(lastReadNumber);
+        }
+        if (exact) { assertThat(records.tailMap(offset).values()).as("repeated record: %s", query).noneMatch(history.getReadNumbers(lastReadNumber)::get);
+        }
+    }
+
+    /** A copy cannot order an incarnation of which it has no record, and translates it to its log start. */
+    private boolean hasIncarnationOf(TreeMap<Long, Integer> copyRecords, int number) {
+        Uuid topicId = history.getPositionAfter(number).topicId();
+        return topicId.equals(getLog(ORIGIN).getTopicId())
+                || copyRecords.values().stream().anyMatch(other -> history.getPositionAfter(other).topicId().equals(topicId));
+    }
+
+    /** Returns the entry number at the offset of each retained record. */
+    private TreeMap<Long, Integer> readNumbers(TopicPartition partition) {
+        TreeMap<Long, Integer> numbers = new TreeMap<>();
+        for (LogBatch batch : getLog(partition).getBatches(0, Integer.MAX_VALUE)) {
+            for (LogRecord record : batch.readRecords()) {
+                OriginHeader entry = OriginHeader.find(record.headers())
+                        .orElseGet(() -> OriginHistory.getCoordinates(getLog(ORIGIN), batch));
+                numbers.put(record.offset(), history.getNumber(entry));
+            }
+        }
+        return numbers;
+    }
+
+    private SimulatedLog getLog(TopicPartition partition) {
+        return site.cluster.getLog(partition);
+    }
+}

@@ -1,0 +1,53 @@
+package io.sitemirror.worker.offsetsync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.testing.Seeds;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+class TranslationSimulationTest {
+    @Test
+    void translationsAreExactUnderFaults() {
+        Seeds.runAll(seed -> new TranslationSimulation(seed).run());
+    }
+
+    @Test
+    void detectsSkipsWithoutLeaderEpochValidation() {
+        assertThat(LongStream.range(0, 50).mapToObj(seed -> {
+                    TranslationSimulation simulation = new TranslationSimulation(seed);
+                    simulation.site.readerDecorator = EpochIgnoringReader::new;
+                    return String.valueOf(catchThrowable(simulation::run));
+                }))
+                .anyMatch(failure -> failure.contains("skipped record"));
+    }
+
+    /** Reports the log end as the end of every leader epoch. */
+    private record EpochIgnoringReader(LogReader delegate) implements LogReader {
+        @Override
+        public LogCursor openCursor(TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
+            return delegate.openCursor(partition, position, isolation, listener);
+        }
+
+        @Override
+        public Cancellable listOffset(TopicPartition partition, long timestampMs, IsolationLevel isolation, Consumer<Long> onResult, Consumer<KafkaException> onError) {
+            return delegate.listOffset(partition, timestampMs, isolation, onResult, onError);
+        }
+
+        @Override
+        public Cancellable findEpochEnd(TopicPartition partition, int leaderEpoch, Consumer<LogPosition> onResult, Consumer<KafkaException> onError) {
+            return listOffset(partition, LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED, offset -> onResult.accept(new LogPosition(leaderEpoch, offset)), onError);
+        }
+    }
+}
