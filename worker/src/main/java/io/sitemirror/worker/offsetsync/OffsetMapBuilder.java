@@ -69,7 +69,8 @@ final class OffsetMapBuilder {
                 || !header.topicId().equals(getOriginTopicId())
                 || header.offset() < originEndOffset
                 || header.leaderEpoch() < originEndLeaderEpoch) {
-            startSegment(new OriginPosition(header.topicId(), OriginPosition.UNKNOWN_EPOCH, header.offset()));
+            // The stream may have started before this record, so a copy that loses all records must resume at 0.
+startSegment(new OriginPosition(header.topicId(), OriginPosition.UNKNOWN_EPOCH, 0));
         }
         addRecord(copyOffset, header.leaderEpoch(), header.offset());
     }
