@@ -1,0 +1,133 @@
+package io.sitemirror.testbed.failover;
+
+import java.util.ArrayList;
+
+import static io.sitemirror.testbed.failover.ConsumerGroup.expectValues;
+import static io.sitemirror.testbed.failover.MirroredTopic.waitUntil;
+import static io.sitemirror.testbed.launcher.Testbed.EAST;
+import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
+import static io.sitemirror.testbed.launcher.Testbed.NORTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sitemirror.client.PositionLookup;
+import io.sitemirror.client.ProcessedRecordInterceptor;
+import io.sitemirror.testbed.testing.InjectsFaults;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+@InjectsFaults
+class OutageFailoverIT extends NorthTopicFixture {
+    @Test
+    void returningSiteWithStaleCommitsDoesNotOverrideTheMove() throws Exception {
+        ConsumerGroup aheadAtNorth = topic.createGroup("ahead");
+        for (ConsumerGroup moving : List.of(group, aheadAtNorth)) {
+            moving.consumeAt(NORTH, 0, 20);
+            moving.awaitPosition(EAST, 20, LAST_VALUE);
+        }
+        topic.awaitLog(HARBOR, LAST_VALUE);
+        testbed.cutSite(NORTH);
+        group.consumeAt(NORTH, 20, 30);
+        aheadAtNorth.consumeAt(NORTH, 20, 90);
+        testbed.stopSite(NORTH);
+        for (ConsumerGroup moving : List.of(group, aheadAtNorth)) {
+            moving.consumeAt(EAST, 20, 60);
+            moving.awaitPosition(HARBOR, 60, LAST_VALUE);
+        }
+
+        testbed.healSite(NORTH);
+        testbed.startSite(NORTH);
+
+        awaitLaterCheckpoint(NORTH, EAST);
+        for (ConsumerGroup moving : List.of(group, aheadAtNorth)) {
+            for (String site : List.of(NORTH, EAST, HARBOR)) {
+                moving.awaitPosition(site, 60, LAST_VALUE);
+            }
+            moving.consumeAt(NORTH, 60, 100);
+        }
+    }
+
+    /** All groups process the values below 160 at East, and move to Harbor while it has only those below 100. */
+    @Test
+    void interceptorDropsProcessedRecordsOfABacklogButNotRewoundOnes() throws Exception {
+        ConsumerGroup continuing = createInterceptedGroup("continuing");
+        ConsumerGroup restarting = createInterceptedGroup("restarting");
+        ConsumerGroup seeking = createInterceptedGroup("seeking");
+        ConsumerGroup resetting = createInterceptedGroup("resetting");
+        ConsumerGroup inactive = topic.createGroup("inactive");
+        clampAtHarbor(List.of(group, continuing, restarting, seeking, resetting, inactive));
+        JsonNode positions = JavaPrograms.runCommand(testbed, "positions", "--site", HARBOR, "--group", group.id());
+        assertThat(positions.findPath("state").asText()).isEqualToIgnoringCase("clamped");
+        assertThat(positions.findPath("missing_record_count").asLong()).isEqualTo(60);
+
+        try (Consumer<String, String> stockConsumer = joinAtHarbor(group);
+                Consumer<String, String> continuingConsumer = joinAtHarbor(continuing);
+                Consumer<String, String> restartingConsumer = joinAtHarbor(restarting);
+                Consumer<String, String> seekingConsumer = joinAtHarbor(seeking);
+                Consumer<String, String> resettingConsumer = joinAtHarbor(resetting)) {
+            // The takeover appends a marker at the clamped position, and reloads all state.
+            testbed.killWorker(HARBOR, 0);
+            testbed.killWorker(HARBOR, 1);
+            testbed.healSite(NORTH);
+            testbed.startSite(HARBOR);
+            List<Long> offsets = List.copyOf(topic.awaitLog(HARBOR, 199).keySet());
+
+            expectValues(stockConsumer, 100, 200);
+            expectValues(continuingConsumer, 160, 200);
+            inactive.awaitPosition(HARBOR, 160, 199);
+
+            dropRecordsUntil(restartingConsumer, offsets.get(105));
+            restartingConsumer.commitSync();
+            restartingConsumer.unsubscribe();
+            restarting.consumeAt(HARBOR, 160, 200);
+
+            dropRecordsUntil(seekingConsumer, offsets.get(105));
+            seekingConsumer.seek(topic.getPartition(HARBOR), offsets.get(102));
+            expectValues(seekingConsumer, 102, 130);
+            seekingConsumer.commitSync();
+            seekingConsumer.unsubscribe();
+            seeking.consumeAt(HARBOR, 130, 200);
+
+            resettingConsumer.close();
+            resetting.resetOffset(HARBOR, offsets.get(120));
+            resetting.awaitPosition(NORTH, 120, 199);
+            resetting.consumeAt(HARBOR, 120, 200);
+        }
+    }
+
+    private ConsumerGroup createInterceptedGroup(String suffix) {
+        return topic.createGroup(suffix).withProperty("interceptor.classes", ProcessedRecordInterceptor.class.getName());
+    }
+
+    private void clampAtHarbor(List<ConsumerGroup> groups) {
+        topic.awaitLog(HARBOR, LAST_VALUE);
+        testbed.cutDirection(NORTH, HARBOR);
+        topic.produceRecords(100);
+        groups.forEach(moving -> moving.consumeAt(EAST, 0, 160));
+        for (ConsumerGroup moving : groups) {
+            moving.awaitPosition(HARBOR, 100, LAST_VALUE);
+        }
+    }
+
+    private Consumer<String, String> joinAtHarbor(ConsumerGroup moving) {
+        Consumer<String, String> consumer = moving.joinAt(HARBOR);
+        waitUntil(() -> {
+            consumer.poll(MirroredTopic.POLL_INTERVAL);
+            assertThat(consumer.assignment()).isNotEmpty();
+        });
+        assertThat(consumer.position(topic.getPartition(HARBOR))).isGreaterThan(LAST_VALUE);
+        return consumer;
+    }
+
+    private void dropRecordsUntil(Consumer<String, String> consumer, long offset) {
+        List<String> deliveredValues = new ArrayList<>();
+        waitUntil(() -> {
+            consumer.poll(MirroredTopic.POLL_INTERVAL).forEach(record -> deliveredValues.add(record.value()));
+            assertThat(consumer.position(topic.getPartition(HARBOR))).isEqualTo(offset);
+        });
+        assertThat(deliveredValues).isEmpty();
+    }
+}
