@@ -73,13 +73,16 @@ final class BrokerGroupState implements GroupState {
 
     @Override
     public long readReplayEnd(TopicPartition partition) {
-        return fetchOffset(REPLAY_GROUP_PREFIX + group, partition).map(OffsetAndMetadata::offset).orElse(0L);
+        return fetchOffset(REPLAY_GROUP_PREFIX + group, partition)
+                .map(OffsetAndMetadata::offset)
+                .orElse(0L);
     }
 
     @Override
     public void writeReplayEnd(TopicPartition partition, long originOffset) {
         awaitResult(getAdmin()
-                .alterConsumerGroupOffsets(REPLAY_GROUP_PREFIX + group, Map.of(partition, new OffsetAndMetadata(originOffset)))
+                .alterConsumerGroupOffsets(
+                        REPLAY_GROUP_PREFIX + group, Map.of(partition, new OffsetAndMetadata(originOffset)))
                 .all());
     }
 
@@ -99,7 +102,8 @@ final class BrokerGroupState implements GroupState {
     private Optional<OffsetAndMetadata> fetchOffset(String groupId, TopicPartition partition) {
         try {
             return Optional.ofNullable(
-                    awaitResult(getAdmin().listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata()).get(partition));
+                    awaitResult(getAdmin().listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata())
+                            .get(partition));
         } catch (GroupIdNotFoundException e) {
             return Optional.empty();
         }

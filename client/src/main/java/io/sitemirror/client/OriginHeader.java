@@ -71,7 +71,9 @@ public record OriginHeader(Uuid topicId, int leaderEpoch, long offset) {
 
     /** Returns whether a consumer at {@code position} has passed this record, and not one that it replaced. */
     public boolean isBefore(OriginPosition position) {
-        return topicId.equals(position.topicId()) && leaderEpoch <= position.leaderEpoch() && offset < position.offset();
+        return topicId.equals(position.topicId())
+                && leaderEpoch <= position.leaderEpoch()
+                && offset < position.offset();
     }
 
     /** Returns the position directly after this record. */

@@ -81,17 +81,22 @@ final class ProcessedRecordFilter implements AutoCloseable {
         }
         try {
             Optional<OriginHeader> header = findHeader(first);
-            state.dropping = header.isPresent() && shouldDrop(partition, state, first, header.get().offset());
+            state.dropping = header.isPresent()
+                    && shouldDrop(partition, state, first, header.get().offset());
             state.rewindPending = false;
             return true;
         } catch (KafkaException | IllegalArgumentException e) {
-            LOG.warn("Cannot access the group's state for {}; records processed at another site may repeat", partition, e);
+            LOG.warn(
+                    "Cannot access the group's state for {}; records processed at another site may repeat",
+                    partition,
+                    e);
             retryDeadlineNanos = nanoClock.getAsLong() + FAILURE_BACKOFF.toNanos();
             return false;
         }
     }
 
-    private boolean shouldDrop(TopicPartition partition, PartitionState state, ConsumerRecord<?, ?> first, long originOffset) {
+    private boolean shouldDrop(
+            TopicPartition partition, PartitionState state, ConsumerRecord<?, ?> first, long originOffset) {
         boolean jumped = first.offset() != state.nextOffset;
         if (nanoClock.getAsLong() - refreshDeadlineNanos >= 0 || (jumped && clampedPositions.containsKey(partition))) {
             clampedPositions = group.readClampedPositions();
@@ -138,11 +143,14 @@ final class ProcessedRecordFilter implements AutoCloseable {
 
     /** Returns whether only markers and compaction gaps lie between {@code offset} and the record. */
     private boolean isNextRecord(TopicPartition partition, long offset, long recordOffset) {
-        return offset == recordOffset || (offset < recordOffset && group.findRecordOffset(partition, offset) >= recordOffset);
+        return offset == recordOffset
+                || (offset < recordOffset && group.findRecordOffset(partition, offset) >= recordOffset);
     }
 
     private static boolean isProcessed(ConsumerRecord<?, ?> record, ClampedPosition position) {
-        return findHeader(record).filter(header -> header.isBefore(position.unclamped())).isPresent();
+        return findHeader(record)
+                .filter(header -> header.isBefore(position.unclamped()))
+                .isPresent();
     }
 
     private static Optional<OriginHeader> findHeader(ConsumerRecord<?, ?> record) {

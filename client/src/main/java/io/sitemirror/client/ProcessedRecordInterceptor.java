@@ -38,7 +38,7 @@ public final class ProcessedRecordInterceptor<K, V> implements ConsumerIntercept
     }
 
     @Override
-    @SuppressWarnings("deprecation") // The only constructor before kafka-clients 4.0.
+    @SuppressWarnings("removal") // The only constructor before kafka-clients 4.0.
     public ConsumerRecords<K, V> onConsume(ConsumerRecords<K, V> records) {
         if (filter == null) {
             return records;
@@ -56,7 +56,9 @@ public final class ProcessedRecordInterceptor<K, V> implements ConsumerIntercept
         if (totalDroppedCount == 0) {
             return records;
         }
-        return HAS_NEXT_OFFSETS ? new ConsumerRecords<>(delivered, records.nextOffsets()) : new ConsumerRecords<>(delivered);
+        return HAS_NEXT_OFFSETS
+                ? new ConsumerRecords<>(delivered, records.nextOffsets())
+                : new ConsumerRecords<>(delivered);
     }
 
     @Override

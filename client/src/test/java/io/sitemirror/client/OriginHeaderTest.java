@@ -35,8 +35,10 @@ class OriginHeaderTest {
         Header forwarded = new RecordHeader(OriginHeader.KEY, new OriginHeader(new Uuid(5, 6), 7, 8).encode());
 
         assertThat(OriginHeader.find(new Header[] {forwarded, origin})).contains(HEADER);
-        assertThat(OriginHeader.find(new Header[] {origin, new RecordHeader("trace", HEADER.encode())})).isEmpty();
-        assertThat(OriginHeader.find(new Header[] {new RecordHeader(OriginHeader.KEY, null)})).isEmpty();
+        assertThat(OriginHeader.find(new Header[] {origin, new RecordHeader("trace", HEADER.encode())}))
+                .isEmpty();
+        assertThat(OriginHeader.find(new Header[] {new RecordHeader(OriginHeader.KEY, null)}))
+                .isEmpty();
         assertThat(OriginHeader.find(new Header[0])).isEmpty();
     }
 
@@ -49,7 +51,8 @@ class OriginHeaderTest {
     }
 
     @Property
-    void arbitraryValueIsIgnoredOrEncodesToItself(@ForAll @Size(min = 28, max = 30) byte[] value, @ForAll boolean versioned) {
+    void arbitraryValueIsIgnoredOrEncodesToItself(
+            @ForAll @Size(min = 28, max = 30) byte[] value, @ForAll boolean versioned) {
         if (versioned) {
             value[0] = 1;
         }

@@ -2,10 +2,10 @@ package io.sitemirror.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -136,7 +136,8 @@ class ProcessedRecordFilterTest {
     }
 
     private int countDropped(long startOffset, long endOffset) {
-        return filter.countProcessedRecords(PARTITION, List.copyOf(log.subMap(startOffset, endOffset).values()));
+        return filter.countProcessedRecords(
+                PARTITION, List.copyOf(log.subMap(startOffset, endOffset).values()));
     }
 
     private void commitFetchPosition(long offset) {

@@ -86,7 +86,8 @@ class GroupMovesIT extends NorthTopicFixture {
                 group.consumeAt(NORTH, 0, 30);
 
                 group.awaitPosition(EAST, 30, LAST_VALUE);
-                consumer.subscribe(List.of(eastTopic.name, topic.getPartition(EAST).topic()));
+                consumer.unsubscribe();
+consumer.subscribe(List.of(eastTopic.name, topic.getPartition(EAST).topic()));
                 expectValues(consumer, 30, 100);
                 assertThat(eastGroup.fetchCommit(EAST).offset()).isEqualTo(100);
             }

@@ -1,5 +1,7 @@
 package io.sitemirror.testbed.failover;
 
+import java.nio.charset.StandardCharsets;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,10 +28,11 @@ final class JavaPrograms {
     static JsonNode runCommand(Testbed testbed, String... arguments) throws Exception {
         List<String> command = createCommand(Main.class.getName(), arguments);
         command.addAll(List.of("--json", "--config", testbed.getConfigFile().toString()));
-        Process process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+        Process process = new ProcessBuilder(command).start();
         try {
             JsonNode report = new ObjectMapper().readTree(process.getInputStream().readAllBytes());
-            assertThat(process.waitFor()).as("exit code of %s with the report %s", List.of(arguments), report).isZero();
+            String errors = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+assertThat(process.waitFor()).as("exit code of %s: %s %s", List.of(arguments), report, errors).isZero();
             return report;
         } finally {
             process.destroyForcibly();

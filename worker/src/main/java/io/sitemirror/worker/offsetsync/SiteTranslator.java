@@ -34,12 +34,15 @@ final class SiteTranslator implements OffsetTranslator {
     private final ProblemRegistry problems;
     private final Map<TopicPartition, PartitionTranslator> translators = new HashMap<>();
     private final Map<CopyId, CopyTranslator> copyTranslators = new HashMap<>();
-    /** Partitions that were queried before the catalog listed them or the index was loaded. */
+    /** Partitions whose queries wait for the catalog, the index or a metadata update. */
     private final Set<TopicPartition> deferredPartitions = new LinkedHashSet<>();
 
     private final Set<TopicPartition> changedPartitions = new LinkedHashSet<>();
     private Consumer<TopicPartition> changeListener = partition -> {};
     private boolean indexLoaded;
+private long metadataUpdateNanos;
+/** The latest metadata was requested after this time, at which the previous response arrived. */
+private long metadataRequestNanos;
 
     SiteTranslator(
             Scheduler scheduler,
@@ -56,8 +59,10 @@ final class SiteTranslator implements OffsetTranslator {
         this.catalog = catalog;
         this.headerBudget = headerBudget;
         this.problems = problems;
+metadataUpdateNanos = scheduler.getNanoTime();
+metadataRequestNanos = metadataUpdateNanos;
         scheduler.execute(() -> {
-            leaderEpochs.addUpdateListener(() -> translators.values().forEach(PartitionTranslator::onMetadataUpdate));
+            leaderEpochs.addUpdateListener(this::applyMetadata);
             scheduler.scheduleRepeatedly(
                     LOG_START_REFRESH_INTERVAL,
                     () -> translators.values().forEach(translator -> translator.log.refreshStartOffset()));
@@ -83,7 +88,16 @@ final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public void setChangeListener(Consumer<TopicPartition> listener) {
+public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
+    if (metadataRequestNanos - nanoTime > 0) { return true; }
+    // Creating the translator includes its topic in the update.
+    if (getTranslator(partition) != null) { leaderEpochs.requestUpdate(); }
+    deferredPartitions.add(partition);
+    return false;
+}
+
+@Override
+public void setChangeListener(Consumer<TopicPartition> listener) {
         changeListener = listener;
     }
 
@@ -125,7 +139,14 @@ final class SiteTranslator implements OffsetTranslator {
         return translator;
     }
 
-    private void applyCatalog(TopicCatalog topics) {
+    private void applyMetadata() {
+    metadataRequestNanos = metadataUpdateNanos;
+    metadataUpdateNanos = scheduler.getNanoTime();
+    translators.values().forEach(PartitionTranslator::onMetadataUpdate);
+    notifyDeferredPartitions();
+}
+
+private void applyCatalog(TopicCatalog topics) {
         for (PartitionTranslator translator : List.copyOf(translators.values())) {
             TopicIdPartition partition = translator.getPartition();
             RemoteTopic remoteTopic = topics.remoteTopics().get(partition.topic());

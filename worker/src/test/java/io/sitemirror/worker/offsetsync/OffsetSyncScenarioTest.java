@@ -92,7 +92,23 @@ class OffsetSyncScenarioTest {
     }
 
     @Test
-    void zombieSnapshotDoesNotSurviveCompaction() {
+void detectsARecreatedTopicBeforeTheCatalogDoes() {
+    sink.translator.toOrigin(ORIGIN, 0, 0);
+    site.advanceSeconds(1);
+    assertThat(sink.translator.toOrigin(ORIGIN, 0, 0)).isEqualTo(createPosition(0));
+    site.cluster.createTopic(ORIGIN.topic(), 1);
+    long commitNanos = site.scheduler.getNanoTime();
+    sink.translator.setChangeListener(partition -> sink.translator.isTopicCurrent(partition, commitNanos));
+
+    assertThat(sink.translator.isTopicCurrent(ORIGIN, commitNanos)).isFalse();
+    site.advanceSeconds(1);
+
+    assertThat(sink.translator.isTopicCurrent(ORIGIN, commitNanos)).isTrue();
+    assertThat(sink.translator.toOrigin(ORIGIN, 0, 0)).isNull();
+}
+
+@Test
+void zombieSnapshotDoesNotSurviveCompaction() {
         Worker zombie = sink;
         zombie.process.pause();
         takeOver();
