@@ -42,7 +42,8 @@ record ConsumerGroup(MirroredTopic topic, String id, Map<String, Object> propert
     }
 
     Consumer<String, String> createConsumer(String site) {
-        Map<String, Object> combined = new HashMap<>(Map.of("group.id", id, "auto.offset.reset", "earliest", "max.poll.records", 1));
+        Map<String, Object> combined =
+                new HashMap<>(Map.of("group.id", id, "auto.offset.reset", "earliest", "max.poll.records", 1));
         combined.putAll(properties);
         return topic.createConsumer(site, combined);
     }
@@ -63,21 +64,31 @@ record ConsumerGroup(MirroredTopic topic, String id, Map<String, Object> propert
 
     /** Returns the group's commit at {@code site}, or null. */
     OffsetAndMetadata fetchCommit(String site) throws Exception {
-        return topic.getAdmin(site).listConsumerGroupOffsets(id).partitionsToOffsetAndMetadata().get().get(topic.getPartition(site));
+        return topic.getAdmin(site)
+                .listConsumerGroupOffsets(id)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(topic.getPartition(site));
     }
 
     void resetOffset(String site, long offset) throws Exception {
-        topic.getAdmin(site).alterConsumerGroupOffsets(id, Map.of(topic.getPartition(site), new OffsetAndMetadata(offset))).all().get();
+        topic.getAdmin(site)
+                .alterConsumerGroupOffsets(id, Map.of(topic.getPartition(site), new OffsetAndMetadata(offset)))
+                .all()
+                .get();
     }
 
     /** Waits until the commit at {@code site} is after exactly the records whose values are below {@code nextValue}. */
     void awaitPosition(String site, int nextValue, int lastValue) {
         NavigableMap<Long, Integer> log = topic.awaitLog(site, lastValue);
-        long expectedCount = log.values().stream().filter(value -> value < nextValue).count();
+        long expectedCount =
+                log.values().stream().filter(value -> value < nextValue).count();
         waitUntil(() -> {
             OffsetAndMetadata commit = fetchCommit(site);
             assertThat(commit).as("commit of %s at %s", id, site).isNotNull();
-            assertThat(log.headMap(commit.offset()).size()).as("records before the commit of %s at %s", id, site).isEqualTo(expectedCount);
+            assertThat(log.headMap(commit.offset()).size())
+                    .as("records before the commit of %s at %s", id, site)
+                    .isEqualTo(expectedCount);
         });
     }
 }

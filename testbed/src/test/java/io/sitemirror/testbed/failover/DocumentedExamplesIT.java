@@ -40,7 +40,8 @@ class DocumentedExamplesIT extends NorthTopicFixture {
 
     /** Returns the code block that starts with {@code prefix}, with this test's topic and group. */
     private String readExample(String prefix) throws IOException {
-        Matcher block = Pattern.compile("(?s)```\\w+\\R(" + prefix + ".*?)```").matcher(Files.readString(Path.of("../docs/failover.md")));
+        Matcher block = Pattern.compile("(?s)```\\w+\\R(" + prefix + ".*?)```")
+                .matcher(Files.readString(Path.of("../docs/failover.md")));
         assertThat(block.find()).as("a code block starts with '%s'", prefix).isTrue();
         return block.group(1).replace("orders", topic.name).replace("billing", group.id());
     }
@@ -55,12 +56,17 @@ class DocumentedExamplesIT extends NorthTopicFixture {
             }
             Path outputFile = directory.resolve(site + ".out");
             Path errorFile = directory.resolve(site + ".err");
-            ProcessBuilder builder = new ProcessBuilder(command).redirectOutput(outputFile.toFile()).redirectError(errorFile.toFile());
+            ProcessBuilder builder = new ProcessBuilder(command)
+                    .redirectOutput(outputFile.toFile())
+                    .redirectError(errorFile.toFile());
             builder.environment().put("BOOTSTRAP_SERVERS", testbed.getBootstrapServers(site));
             List<Integer> expectedValues = listValues(startValue, endValue);
             Process process = builder.start();
             try {
-                waitUntil(() -> assertThat(Files.readAllLines(outputFile)).as("output at %s; errors: %s", site, Files.readString(errorFile)).map(Integer::valueOf).isEqualTo(expectedValues));
+                waitUntil(() -> assertThat(Files.readAllLines(outputFile))
+                        .as("output at %s; errors: %s", site, Files.readString(errorFile))
+                        .map(Integer::valueOf)
+                        .isEqualTo(expectedValues));
                 group.awaitPosition(site, endValue, endValue - 1);
             } finally {
                 process.destroyForcibly().waitFor();

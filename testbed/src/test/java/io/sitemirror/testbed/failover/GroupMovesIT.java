@@ -1,8 +1,5 @@
 package io.sitemirror.testbed.failover;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.clients.consumer.SubscriptionPattern;
-
 import static io.sitemirror.testbed.failover.ConsumerGroup.expectValues;
 import static io.sitemirror.testbed.failover.JavaPrograms.runCommand;
 import static io.sitemirror.testbed.failover.MirroredTopic.waitUntil;
@@ -16,7 +13,9 @@ import io.sitemirror.testbed.testing.UsesTestbed;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.junit.jupiter.api.Test;
 
 /** Which site's position is current after rewinds, moves, conflicts and deletions. */
@@ -63,14 +62,18 @@ class GroupMovesIT extends NorthTopicFixture {
 
     @Test
     void dryRunNamesTheTopicThatAPlainSubscriptionWouldMiss() {
-        try (Consumer<String, String> consumer = group.withProperty("group.protocol", "consumer").createConsumer(NORTH)) {
+        try (Consumer<String, String> consumer =
+                group.withProperty("group.protocol", "consumer").createConsumer(NORTH)) {
             consumer.subscribe(new SubscriptionPattern(topic.name));
             expectValues(consumer, 0, 20);
             consumer.commitSync();
             group.awaitPosition(HARBOR, 20, LAST_VALUE);
 
-            waitUntil(() -> assertThat(runCommand(testbed, "failover", "--to", HARBOR, "--group", group.id(), "--dry-run").at("/groups/0/missed_topics/0").asText())
-                    .isEqualTo(topic.getPartition(HARBOR).topic()));
+            waitUntil(
+                    () -> assertThat(runCommand(testbed, "failover", "--to", HARBOR, "--group", group.id(), "--dry-run")
+                                    .at("/groups/0/missed_topics/0")
+                                    .asText())
+                            .isEqualTo(topic.getPartition(HARBOR).topic()));
         }
     }
 
@@ -87,7 +90,8 @@ class GroupMovesIT extends NorthTopicFixture {
 
                 group.awaitPosition(EAST, 30, LAST_VALUE);
                 consumer.unsubscribe();
-consumer.subscribe(List.of(eastTopic.name, topic.getPartition(EAST).topic()));
+                consumer.subscribe(
+                        List.of(eastTopic.name, topic.getPartition(EAST).topic()));
                 expectValues(consumer, 30, 100);
                 assertThat(eastGroup.fetchCommit(EAST).offset()).isEqualTo(100);
             }
@@ -97,7 +101,8 @@ consumer.subscribe(List.of(eastTopic.name, topic.getPartition(EAST).topic()));
     @Test
     void independentConsumersKeepTheirPositionsUntilFailoverResolvesTheConflict() throws Exception {
         topic.produceRecords(2_900);
-        try (Consumer<String, String> ahead = group.joinAt(NORTH); Consumer<String, String> behind = group.joinAt(EAST)) {
+        try (Consumer<String, String> ahead = group.joinAt(NORTH);
+                Consumer<String, String> behind = group.joinAt(EAST)) {
             expectValues(ahead, 0, 1_500);
             expectValues(behind, 0, 1);
             AtomicInteger nextValue = new AtomicInteger(1);
@@ -128,7 +133,10 @@ consumer.subscribe(List.of(eastTopic.name, topic.getPartition(EAST).topic()));
         group.consumeAt(NORTH, 0, 30);
         group.awaitPosition(EAST, 30, LAST_VALUE);
 
-        topic.getAdmin(EAST).deleteConsumerGroupOffsets(group.id(), Set.of(topic.getPartition(EAST))).all().get();
+        topic.getAdmin(EAST)
+                .deleteConsumerGroupOffsets(group.id(), Set.of(topic.getPartition(EAST)))
+                .all()
+                .get();
 
         group.awaitPosition(EAST, 30, LAST_VALUE);
         group.consumeAt(EAST, 30, 100);
@@ -152,7 +160,8 @@ consumer.subscribe(List.of(eastTopic.name, topic.getPartition(EAST).topic()));
         topic.awaitLog(EAST, LAST_VALUE);
 
         topic.getAdmin(NORTH).deleteTopics(List.of(topic.name)).all().get();
-        waitUntil(() -> assertThat(topic.getAdmin(NORTH).listTopics().names().get()).doesNotContain(topic.name));
+        waitUntil(() ->
+                assertThat(topic.getAdmin(NORTH).listTopics().names().get()).doesNotContain(topic.name));
         topic.createAtOrigin(Map.of());
         topic.produceRecords(100);
         ConsumerGroup newGroup = topic.createGroup("new");

@@ -1,9 +1,5 @@
 package io.sitemirror.testbed.failover;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.apache.kafka.streams.kstream.KStream;
-
 import static io.sitemirror.testbed.failover.ConsumerGroup.expectValues;
 import static io.sitemirror.testbed.failover.ConsumerGroup.listValues;
 import static io.sitemirror.testbed.failover.MirroredTopic.waitUntil;
@@ -12,7 +8,6 @@ import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.testing.UsesTestbed;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,17 +19,17 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.ShareConsumer;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.kstream.Consumed;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
+import org.apache.kafka.streams.kstream.KStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failover for each way of consuming other than the classic protocol, which the other tests use. */
 @UsesTestbed
@@ -68,14 +63,17 @@ class GroupTypesIT extends NorthTopicFixture {
     @Test
     void mirrorsOnlyCommittedTransactionalOffsetsWithoutStallingOtherGroups() {
         try (Consumer<String, String> consumer = group.joinAt(NORTH);
-                Producer<String, String> producer = topic.createProducer(Map.of("transactional.id", topic.name, "transaction.timeout.ms", 600_000))) {
+                Producer<String, String> producer = topic.createProducer(
+                        Map.of("transactional.id", topic.name, "transaction.timeout.ms", 600_000))) {
             expectValues(consumer, 0, 80);
             producer.initTransactions();
             producer.beginTransaction();
-            producer.sendOffsetsToTransaction(Map.of(topic.getPartition(NORTH), new OffsetAndMetadata(40)), consumer.groupMetadata());
+            producer.sendOffsetsToTransaction(
+                    Map.of(topic.getPartition(NORTH), new OffsetAndMetadata(40)), consumer.groupMetadata());
             producer.commitTransaction();
             producer.beginTransaction();
-            producer.sendOffsetsToTransaction(Map.of(topic.getPartition(NORTH), new OffsetAndMetadata(80)), consumer.groupMetadata());
+            producer.sendOffsetsToTransaction(
+                    Map.of(topic.getPartition(NORTH), new OffsetAndMetadata(80)), consumer.groupMetadata());
 
             awaitLaterCheckpoint(NORTH, EAST);
             producer.abortTransaction();
@@ -99,8 +97,10 @@ class GroupTypesIT extends NorthTopicFixture {
     @Test
     void reportsAShareGroupAndDoesNotCreateItElsewhere() throws Exception {
         String shareGroup = group.id() + "-share";
-        Map<String, Object> properties = Map.of("bootstrap.servers", testbed.getBootstrapServers(NORTH), "group.id", shareGroup);
-        try (ShareConsumer<String, String> consumer = new KafkaShareConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
+        Map<String, Object> properties =
+                Map.of("bootstrap.servers", testbed.getBootstrapServers(NORTH), "group.id", shareGroup);
+        try (ShareConsumer<String, String> consumer =
+                new KafkaShareConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of(topic.name));
 
             waitUntil(() -> {
@@ -110,11 +110,13 @@ class GroupTypesIT extends NorthTopicFixture {
         }
 
         awaitLaterCheckpoint(NORTH, HARBOR);
-        assertThat(topic.getAdmin(HARBOR).listGroups().all().get()).noneMatch(listing -> listing.groupId().equals(shareGroup));
+        assertThat(topic.getAdmin(HARBOR).listGroups().all().get())
+                .noneMatch(listing -> listing.groupId().equals(shareGroup));
     }
 
     private void consumeWithKip848(String site, int startValue, int endValue) {
-        try (Consumer<String, String> consumer = group.withProperty("group.protocol", "consumer").createConsumer(site)) {
+        try (Consumer<String, String> consumer =
+                group.withProperty("group.protocol", "consumer").createConsumer(site)) {
             consumer.subscribe(new SubscriptionPattern(topic.getPattern().pattern()));
             expectValues(consumer, startValue, endValue);
             consumer.commitSync();
@@ -126,7 +128,9 @@ class GroupTypesIT extends NorthTopicFixture {
         StreamsBuilder builder = new StreamsBuilder();
         Consumed<String, String> serdes = Consumed.with(Serdes.String(), Serdes.String());
         // The streams protocol does not support pattern subscriptions.
-        KStream<String, String> stream = protocol.equals("classic") ? builder.stream(topic.getPattern(), serdes) : builder.stream(topic.getPartition(site).topic(), serdes);
+        KStream<String, String> stream = protocol.equals("classic")
+                ? builder.stream(topic.getPattern(), serdes)
+                : builder.stream(topic.getPartition(site).topic(), serdes);
         stream.foreach((key, value) -> values.add(Integer.valueOf(value)));
         StreamsConfig config = new StreamsConfig(Map.of(
                 "application.id", group.id(),

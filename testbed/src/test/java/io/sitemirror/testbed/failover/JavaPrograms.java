@@ -1,13 +1,12 @@
 package io.sitemirror.testbed.failover;
 
-import java.nio.charset.StandardCharsets;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.worker.cli.Main;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +17,13 @@ final class JavaPrograms {
 
     static List<String> createCommand(String mainClassOrSourceFile, String... arguments) {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        List<String> command = new ArrayList<>(
-                List.of(java, "-Xmx256m", "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"), mainClassOrSourceFile));
+        List<String> command = new ArrayList<>(List.of(
+                java,
+                "-Xmx256m",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClassOrSourceFile));
         command.addAll(List.of(arguments));
         return command;
     }
@@ -30,9 +34,12 @@ final class JavaPrograms {
         command.addAll(List.of("--json", "--config", testbed.getConfigFile().toString()));
         Process process = new ProcessBuilder(command).start();
         try {
-            JsonNode report = new ObjectMapper().readTree(process.getInputStream().readAllBytes());
+            JsonNode report =
+                    new ObjectMapper().readTree(process.getInputStream().readAllBytes());
             String errors = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
-assertThat(process.waitFor()).as("exit code of %s: %s %s", List.of(arguments), report, errors).isZero();
+            assertThat(process.waitFor())
+                    .as("exit code of %s: %s %s", List.of(arguments), report, errors)
+                    .isZero();
             return report;
         } finally {
             process.destroyForcibly();

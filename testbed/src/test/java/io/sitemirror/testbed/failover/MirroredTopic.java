@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.testbed.launcher.Testbed;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +27,7 @@ import org.awaitility.core.ThrowingRunnable;
 
 /** A uniquely named topic with one partition, whose record values count from 0, and the stock clients that use it. */
 final class MirroredTopic implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofSeconds(120);
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
     static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     final String name = "failover-" + UUID.randomUUID();
@@ -48,11 +47,19 @@ final class MirroredTopic implements AutoCloseable {
     }
 
     static void waitUntil(ThrowingRunnable assertion) {
-        Awaitility.await().pollInSameThread().pollDelay(Duration.ZERO).pollInterval(POLL_INTERVAL).atMost(TIMEOUT).untilAsserted(assertion);
+        Awaitility.await()
+                .pollInSameThread()
+                .pollDelay(Duration.ZERO)
+                .pollInterval(POLL_INTERVAL)
+                .atMost(TIMEOUT)
+                .untilAsserted(assertion);
     }
 
     void createAtOrigin(Map<String, String> configs) throws Exception {
-        getAdmin(origin).createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(configs))).all().get();
+        getAdmin(origin)
+                .createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(configs)))
+                .all()
+                .get();
     }
 
     ConsumerGroup createGroup(String suffix) {
@@ -103,11 +110,16 @@ final class MirroredTopic implements AutoCloseable {
     /** Waits until the site's log ends with {@code lastValue}, and returns its values by offset. */
     NavigableMap<Long, Integer> awaitLog(String site, int lastValue) {
         NavigableMap<Long, Integer> values = new TreeMap<>();
-        try (Consumer<String, String> consumer = createConsumer(site, Map.of("auto.offset.reset", "earliest", "max.poll.records", 100_000))) {
+        try (Consumer<String, String> consumer =
+                createConsumer(site, Map.of("auto.offset.reset", "earliest", "max.poll.records", 100_000))) {
             consumer.assign(List.of(getPartition(site)));
             waitUntil(() -> {
-                consumer.poll(POLL_INTERVAL).forEach(record -> values.put(record.offset(), Integer.valueOf(record.value())));
-                assertThat(values.lastEntry()).as("last record of %s at %s", name, site).extracting(Map.Entry::getValue).isEqualTo(lastValue);
+                consumer.poll(POLL_INTERVAL)
+                        .forEach(record -> values.put(record.offset(), Integer.valueOf(record.value())));
+                assertThat(values.lastEntry())
+                        .as("last record of %s at %s", name, site)
+                        .extracting(Map.Entry::getValue)
+                        .isEqualTo(lastValue);
             });
         }
         return values;

@@ -44,9 +44,11 @@ abstract class NorthTopicFixture {
     }
 
     final void assertProblem(String site, String kind, String subject) throws IOException {
-        try (InputStream status = testbed.getWorkerHttpUri(site, 0).resolve("/status").toURL().openStream()) {
+        try (InputStream status =
+                testbed.getWorkerHttpUri(site, 0).resolve("/status").toURL().openStream()) {
             assertThat(new ObjectMapper().readTree(status).findParents("kind"))
-                    .anyMatch(problem -> problem.path("kind").asText().equals(kind) && problem.path("subject").asText().contains(subject));
+                    .anyMatch(problem -> problem.path("kind").asText().equals(kind)
+                            && problem.path("subject").asText().contains(subject));
         }
     }
 }

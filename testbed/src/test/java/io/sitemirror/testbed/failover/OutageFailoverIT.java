@@ -1,7 +1,5 @@
 package io.sitemirror.testbed.failover;
 
-import java.util.ArrayList;
-
 import static io.sitemirror.testbed.failover.ConsumerGroup.expectValues;
 import static io.sitemirror.testbed.failover.MirroredTopic.waitUntil;
 import static io.sitemirror.testbed.launcher.Testbed.EAST;
@@ -10,13 +8,11 @@ import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sitemirror.client.PositionLookup;
 import io.sitemirror.client.ProcessedRecordInterceptor;
 import io.sitemirror.testbed.testing.InjectsFaults;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 @InjectsFaults
@@ -99,7 +95,8 @@ class OutageFailoverIT extends NorthTopicFixture {
     }
 
     private ConsumerGroup createInterceptedGroup(String suffix) {
-        return topic.createGroup(suffix).withProperty("interceptor.classes", ProcessedRecordInterceptor.class.getName());
+        return topic.createGroup(suffix)
+                .withProperty("interceptor.classes", ProcessedRecordInterceptor.class.getName());
     }
 
     private void clampAtHarbor(List<ConsumerGroup> groups) {

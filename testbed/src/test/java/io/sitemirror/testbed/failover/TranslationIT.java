@@ -65,7 +65,8 @@ class TranslationIT {
     @Test
     void translatesATransactionalSourceWithAborts(Testbed testbed) throws Exception {
         try (MirroredTopic topic = new MirroredTopic(testbed, NORTH);
-                Producer<String, String> producer = topic.createProducer(Map.of("transactional.id", topic.name, "retry.backoff.ms", 5))) {
+                Producer<String, String> producer =
+                        topic.createProducer(Map.of("transactional.id", topic.name, "retry.backoff.ms", 5))) {
             // The copy gets the even values: 41 ranges, which is more than an offset map keeps.
             producer.initTransactions();
             for (int value = 0; value <= 81; value++) {
@@ -97,7 +98,8 @@ class TranslationIT {
 
     @Test
     void translatesAPositionInACompactionGap(Testbed testbed) throws Exception {
-        Map<String, String> configs = Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
+        Map<String, String> configs =
+                Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
         try (MirroredTopic topic = new MirroredTopic(testbed, NORTH, configs)) {
             topic.produceRecords(10);
             try (Producer<String, String> producer = topic.createProducer(Map.of())) {
@@ -129,8 +131,12 @@ class TranslationIT {
         try (MirroredTopic topic = new MirroredTopic(testbed, NORTH)) {
             topic.produceRecords(20);
             for (String site : List.of(EAST, HARBOR, NORTH)) {
-                RecordsToDelete allRecords = RecordsToDelete.beforeOffset(topic.awaitLog(site, 19).lastKey() + 1);
-                topic.getAdmin(site).deleteRecords(Map.of(topic.getPartition(site), allRecords)).all().get();
+                RecordsToDelete allRecords =
+                        RecordsToDelete.beforeOffset(topic.awaitLog(site, 19).lastKey() + 1);
+                topic.getAdmin(site)
+                        .deleteRecords(Map.of(topic.getPartition(site), allRecords))
+                        .all()
+                        .get();
             }
             ConsumerGroup group = topic.createGroup("idle").withProperty("auto.offset.reset", "none");
 
@@ -146,14 +152,21 @@ class TranslationIT {
     void seedsAnEmptyPartitionThatHasNoCommit(Testbed testbed) throws Exception {
         try (MirroredTopic topic = new MirroredTopic(testbed, NORTH)) {
             topic.produceRecords(1);
-            topic.getAdmin(NORTH).createPartitions(Map.of(topic.name, NewPartitions.increaseTo(2))).all().get();
+            topic.getAdmin(NORTH)
+                    .createPartitions(Map.of(topic.name, NewPartitions.increaseTo(2)))
+                    .all()
+                    .get();
             ConsumerGroup group = topic.createGroup("seeded");
             try (Consumer<String, String> consumer = group.joinAt(NORTH)) {
                 pollValues(consumer, 1);
                 consumer.commitSync(Map.of(topic.getPartition(NORTH), new OffsetAndMetadata(1)));
             }
             group.awaitPosition(EAST, 1, 0);
-            waitUntil(() -> assertThat(topic.getAdmin(EAST).listConsumerGroupOffsets(group.id()).partitionsToOffsetAndMetadata().get()).hasSize(2));
+            waitUntil(() -> assertThat(topic.getAdmin(EAST)
+                            .listConsumerGroupOffsets(group.id())
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .hasSize(2));
 
             try (Producer<String, String> producer = topic.createProducer(Map.of())) {
                 producer.send(new ProducerRecord<>(topic.name, 1, "key", "1"));

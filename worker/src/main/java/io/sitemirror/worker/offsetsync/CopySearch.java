@@ -2,7 +2,6 @@ package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
-import java.util.function.ToLongFunction;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +10,16 @@ record CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
     /** Returns the position after the last record below {@code offset}, which is at most the map's end. */
     @Nullable
     OriginPosition findOriginPosition(long offset) {
-RangeSplit split = findSplit(new SplitQuery.AtCopyOffset(offset));
-if (split == null) { return null; }
-OffsetRange previous = split.previous();
+        RangeSplit split = findSplit(new SplitQuery.AtCopyOffset(offset));
+        if (split == null) {
+            return null;
+        }
+        OffsetRange previous = split.previous();
         int lastSegmentIndex = map.segments().size() - 1;
         long readEndOffset = previous == null ? 0 : Math.min(offset, previous.getCopyEndOffset());
         int segmentIndex = map.findSegmentIndex(readEndOffset - 1);
-        if (split.next() == null && Math.max(0, segmentIndex) == lastSegmentIndex
+        if (split.next() == null
+                && Math.max(0, segmentIndex) == lastSegmentIndex
                 && !map.progress().endsWithLoss()) {
             return map.getSegmentEnd(lastSegmentIndex);
         }
@@ -46,17 +48,24 @@ OffsetRange previous = split.previous();
                     ? log.createPosition(map.progress().copyEndOffset(), Kind.CLAMPED)
                     : log.createPosition(0, Kind.DIVERGED);
         }
-SplitQuery query = new SplitQuery.AtOriginPosition(position, map.segments().get(segmentIndex).copyOffset(),
- segmentIndex == map.segments().size() - 1 ? Long.MAX_VALUE : map.segments().get(segmentIndex + 1).copyOffset());
-RangeSplit split = findSplit(query);
-if (split == null) { return null; }
+        SplitQuery query = new SplitQuery.AtOriginPosition(
+                position,
+                map.segments().get(segmentIndex).copyOffset(),
+                segmentIndex == map.segments().size() - 1
+                        ? Long.MAX_VALUE
+                        : map.segments().get(segmentIndex + 1).copyOffset());
+        RangeSplit split = findSplit(query);
+        if (split == null) {
+            return null;
+        }
         if (segmentIndex == 0
                 && map.hasEvictedSegments()
                 && split.getUnmappedStartOffset(0) <= map.segments().get(0).copyOffset()) {
             return log.createPosition(0, Kind.DIVERGED);
         }
         OffsetRange next = split.next();
-long offset = next == null ? map.progress().copyEndOffset() : Math.max(next.copyOffset(), query.getBoundary(next));
+        long offset =
+                next == null ? map.progress().copyEndOffset() : Math.max(next.copyOffset(), query.getBoundary(next));
         return log.createPosition(offset, classify(position, segmentIndex, split, offset));
     }
 
@@ -76,9 +85,9 @@ long offset = next == null ? map.progress().copyEndOffset() : Math.max(next.copy
         return followsDeletedRecords && originOffset > position.offset() ? Kind.RAISED : Kind.EXACT;
     }
 
-private @Nullable RangeSplit findSplit(SplitQuery query) {
-return headers.resolveSplit(query, RangeSplit.find(map.progress().ranges(), query));
-}
+    private @Nullable RangeSplit findSplit(SplitQuery query) {
+        return headers.resolveSplit(query, RangeSplit.find(map.progress().ranges(), query));
+    }
 
     /** Returns the first segment of the position's topic that reaches the position, else its last one, else -1. */
     private int findSegmentIndex(OriginPosition position) {

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.offsetsync;
 
-import java.util.Objects;
-
 import io.sitemirror.client.OriginHeader;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -9,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 
 /** The ranges of one copy that its offset map omits and that were read from headers, one window at a time. */
@@ -46,14 +45,13 @@ final class HeaderCache {
     private final PartitionReader reader;
     private final LocalLog log;
     private final Budget budget;
-    
+
     private boolean loading;
 
     HeaderCache(PartitionReader reader, LocalLog log, Budget budget) {
         this.reader = reader;
         this.log = log;
         this.budget = budget;
-        
     }
 
     List<OffsetRange> getRanges() {
@@ -66,16 +64,22 @@ final class HeaderCache {
         loading = false;
     }
 
-boolean isLoading() { return loading; }
+    boolean isLoading() {
+        return loading;
+    }
 
-/** Reads the headers around {@code probeOffset}, an unmapped offset of {@code split}. No read may be in progress. */
-void loadWindow(RangeSplit split, long probeOffset, Runnable onFinished) {
-loading = true;
-OffsetRange next = Objects.requireNonNull(split.next());
-int margin = budget.maxWindowRangeCount / 8;
-long startOffset = Math.max(split.getUnmappedStartOffset(log.getStartOffset()), probeOffset - margin);
-reader.scanHeaders(startOffset, next.emptyFromOffset(), log.getLeaderEpoch(), new WindowLoader(startOffset, probeOffset + margin, next, onFinished));
-}
+    /** Reads the headers around {@code probeOffset}, an unmapped offset of {@code split}. No read may be in progress. */
+    void loadWindow(RangeSplit split, long probeOffset, Runnable onFinished) {
+        loading = true;
+        OffsetRange next = Objects.requireNonNull(split.next());
+        int margin = budget.maxWindowRangeCount / 8;
+        long startOffset = Math.max(split.getUnmappedStartOffset(log.getStartOffset()), probeOffset - margin);
+        reader.scanHeaders(
+                startOffset,
+                next.emptyFromOffset(),
+                log.getLeaderEpoch(),
+                new WindowLoader(startOffset, probeOffset + margin, next, onFinished));
+    }
 
     /** Returns a view of the ranges that start from {@code first} up to and including {@code last}. */
     private List<OffsetRange> getSublist(OffsetRange first, OffsetRange last) {
@@ -84,19 +88,17 @@ reader.scanHeaders(startOffset, next.emptyFromOffset(), log.getLeaderEpoch(), ne
         return ranges.subList(firstIndex < 0 ? ~firstIndex : firstIndex, lastIndex < 0 ? ~lastIndex : lastIndex + 1);
     }
 
-    
-
     private final class WindowLoader implements PartitionReader.HeaderListener {
         private final RangeAccumulator accumulator;
         private final long minEndOffset;
         private final OffsetRange next;
-private final Runnable onFinished;
+        private final Runnable onFinished;
 
         WindowLoader(long startOffset, long minEndOffset, OffsetRange next, Runnable onFinished) {
             this.accumulator = new RangeAccumulator(List.of(), startOffset, budget.maxWindowRangeCount);
             this.minEndOffset = minEndOffset;
             this.next = next;
-this.onFinished = onFinished;
+            this.onFinished = onFinished;
         }
 
         @Override
@@ -127,8 +129,11 @@ this.onFinished = onFinished;
         public void onLogChanged() {
             log.refreshStartOffset();
             reader.schedule(RETRY_BACKOFF, this::finishLoading);
-}
+        }
 
-private void finishLoading() { loading = false; onFinished.run(); }
+        private void finishLoading() {
+            loading = false;
+            onFinished.run();
+        }
     }
 }

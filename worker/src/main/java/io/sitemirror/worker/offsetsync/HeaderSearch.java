@@ -32,7 +32,8 @@ final class HeaderSearch {
     }
 
     private final Map<SplitQuery, Search> searches = new HashMap<>();
-    private final Queue<Search> unresolved = new PriorityQueue<>(1, Comparator.comparingLong(search -> -search.priority));
+    private final Queue<Search> unresolved =
+            new PriorityQueue<>(1, Comparator.comparingLong(search -> -search.priority));
     private final PartitionReader reader;
     private final LocalLog log;
     private final HeaderCache cache;
@@ -100,7 +101,8 @@ final class HeaderSearch {
             }
         }
         long nowNanos = reader.getNanoTime();
-        if (notificationPending && (unresolved.isEmpty() || nowNanos - notificationNanos >= NOTIFICATION_INTERVAL.toNanos())) {
+        if (notificationPending
+                && (unresolved.isEmpty() || nowNanos - notificationNanos >= NOTIFICATION_INTERVAL.toNanos())) {
             notificationPending = false;
             notificationNanos = nowNanos;
             onResolved.run();

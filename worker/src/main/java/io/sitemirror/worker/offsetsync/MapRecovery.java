@@ -3,7 +3,9 @@ package io.sitemirror.worker.offsetsync;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Makes a stored offset map agree with the copy's log.
@@ -13,6 +15,11 @@ import java.util.function.Consumer;
  */
 final class MapRecovery implements Cancellable {
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);
+
+    /** A longer copy without any stored map is not read completely, because its sink waits for the result. */
+    private static final long MAX_REBUILT_OFFSET_COUNT = 1_000;
+
+    private static final long MIN_TAIL_OFFSET_COUNT = 16;
 
     private final PartitionReader reader;
     private final int leaderEpoch;
@@ -58,37 +65,102 @@ final class MapRecovery implements Cancellable {
     }
 
     private void replayHeaders(OffsetMap storedMap, long logStartOffset, long validEndOffset, long endOffset) {
-OffsetMap validMap = storedMap.truncateTo(Math.min(endOffset, validEndOffset));
-        OffsetMapBuilder builder = new OffsetMapBuilder(validMap, leaderEpoch);
-        PartitionReader.HeaderListener listener = new PartitionReader.HeaderListener() {
-            @Override
-            public boolean onHeader(long copyOffset, OriginHeader header) {
-                builder.replayRecord(copyOffset, header);
-                return true;
-            }
-
-            @Override
-            public boolean shouldFetch(long nextOffset) {
-                return true;
-            }
-
-            @Override
-            public void onComplete(long nextOffset) {
-                builder.advanceCopyEnd(endOffset, leaderEpoch);
-                builder.restoreTrailingProgress(storedMap);
-                onRecovered.accept(builder);
-            }
-
-            @Override
-            public void onLogChanged() {
-                scheduleRetry(storedMap);
-            }
-        };
+        OffsetMap validMap = storedMap.truncateTo(Math.min(endOffset, validEndOffset));
         long startOffset = Math.max(validMap.progress().copyEndOffset(), logStartOffset);
-        if (startOffset < endOffset) {
-            reader.scanHeaders(startOffset, endOffset, leaderEpoch, listener);
+        Replay replay = new Replay(storedMap, validMap, endOffset);
+        if (storedMap.segments().isEmpty() && endOffset - startOffset > MAX_REBUILT_OFFSET_COUNT) {
+            replay.replayEnds(startOffset);
         } else {
-            listener.onComplete(endOffset);
+            replay.replayFrom(startOffset);
+        }
+    }
+
+    /** One attempt to extend the valid part of a map to {@code endOffset}. */
+    private final class Replay {
+        private final OffsetMap storedMap;
+        private final OffsetMapBuilder builder;
+        private final long endOffset;
+        private boolean tailFound;
+
+        Replay(OffsetMap storedMap, OffsetMap validMap, long endOffset) {
+            this.storedMap = storedMap;
+            this.builder = new OffsetMapBuilder(validMap, leaderEpoch);
+            this.endOffset = endOffset;
+        }
+
+        void replayFrom(long startOffset) {
+            scanHeaders(
+                    startOffset,
+                    (copyOffset, header) -> {
+                        builder.replayRecord(copyOffset, header);
+                        return true;
+                    },
+                    nextOffset -> {
+                        builder.advanceCopyEnd(endOffset, leaderEpoch);
+                        builder.restoreTrailingProgress(storedMap);
+                        onRecovered.accept(builder);
+                    });
+        }
+
+        /** Maps the first record and the tail, and leaves the offsets between them to header searches. */
+        void replayEnds(long startOffset) {
+            scanHeaders(
+                    startOffset,
+                    (copyOffset, header) -> {
+                        builder.replayRecord(copyOffset, header);
+                        return false;
+                    },
+                    nextOffset -> skipToTail(nextOffset, MIN_TAIL_OFFSET_COUNT));
+        }
+
+        private void skipToTail(long mappedEndOffset, long tailOffsetCount) {
+            if (endOffset - tailOffsetCount <= mappedEndOffset) {
+                replayFrom(mappedEndOffset);
+                return;
+            }
+            scanHeaders(
+                    endOffset - tailOffsetCount,
+                    (copyOffset, header) -> {
+                        tailFound = true;
+                        builder.skipToRecord(copyOffset, header);
+                        return false;
+                    },
+                    nextOffset -> {
+                        if (tailFound) {
+                            replayFrom(builder.getCopyEndOffset());
+                        } else {
+                            skipToTail(mappedEndOffset, 2 * tailOffsetCount);
+                        }
+                    });
+        }
+
+        private void scanHeaders(
+                long startOffset, BiPredicate<Long, OriginHeader> headerHandler, LongConsumer completionHandler) {
+            if (startOffset >= endOffset) {
+                completionHandler.accept(endOffset);
+                return;
+            }
+            reader.scanHeaders(startOffset, endOffset, leaderEpoch, new PartitionReader.HeaderListener() {
+                @Override
+                public boolean onHeader(long copyOffset, OriginHeader header) {
+                    return headerHandler.test(copyOffset, header);
+                }
+
+                @Override
+                public boolean shouldFetch(long nextOffset) {
+                    return true;
+                }
+
+                @Override
+                public void onComplete(long nextOffset) {
+                    completionHandler.accept(nextOffset);
+                }
+
+                @Override
+                public void onLogChanged() {
+                    scheduleRetry(storedMap);
+                }
+            });
         }
     }
 }

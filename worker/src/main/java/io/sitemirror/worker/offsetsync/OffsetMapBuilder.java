@@ -70,9 +70,24 @@ final class OffsetMapBuilder {
                 || header.offset() < originEndOffset
                 || header.leaderEpoch() < originEndLeaderEpoch) {
             // The stream may have started before this record, so a copy that loses all records must resume at 0.
-startSegment(new OriginPosition(header.topicId(), OriginPosition.UNKNOWN_EPOCH, 0));
+            startSegment(new OriginPosition(header.topicId(), OriginPosition.UNKNOWN_EPOCH, 0));
         }
         addRecord(copyOffset, header.leaderEpoch(), header.offset());
+    }
+
+    /**
+     * Adds a record and leaves the offsets before it unmapped. Does nothing if the record is of another incarnation,
+     * because the start of its segment is needed. A divergence in unmapped offsets can cause repeats, but no skip.
+     */
+    void skipToRecord(long copyOffset, OriginHeader header) {
+        if (header.topicId().equals(getOriginTopicId()) && header.offset() >= originEndOffset) {
+            ranges.skipTo(copyOffset);
+            addRecord(copyOffset, header.leaderEpoch(), header.offset());
+        }
+    }
+
+    long getCopyEndOffset() {
+        return copyEndOffset;
     }
 
     void advanceCopyEnd(long offset, int leaderEpoch) {

@@ -25,16 +25,16 @@ public interface OffsetTranslator {
     LocalPosition toLocal(TopicPartition partition, OriginPosition position);
 
     /**
- * Returns whether conversions reflect every recreation of the partition's topic before {@code nanoTime} on the
- * scheduler's clock. If not, the change listener is called once they may. A commit does not name its topic's ID, so
- * callers wait for this after the two signs of a recreation: a deleted offset, and a group's first commit.
- */
-default boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
-    return true;
-}
+     * Returns whether conversions reflect every recreation of the partition's topic before {@code nanoTime} on the
+     * scheduler's clock. If not, the change listener is called once they may. A commit does not name its topic's ID, so
+     * callers wait for this after the two signs of a recreation: a deleted offset, and a group's first commit.
+     */
+    default boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
+        return true;
+    }
 
-/**
- * Sets the listener that is called when a null or clamped result for a partition may have changed, or when earlier
+    /**
+     * Sets the listener that is called when a null or clamped result for a partition may have changed, or when earlier
      * results became invalid because the local log was truncated or recreated.
      */
     void setChangeListener(Consumer<TopicPartition> listener);

@@ -56,6 +56,12 @@ final class RangeAccumulator {
         openRecordCount = 0;
     }
 
+    /** Leaves the offsets from the last record up to {@code copyOffset} unmapped. */
+    void skipTo(long copyOffset) {
+        closeRange();
+        emptyFromOffset = copyOffset;
+    }
+
     /** Returns the copy offset after the last record. */
     long getEmptyFromOffset() {
         return emptyFromOffset;

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -40,9 +40,9 @@ final class SiteTranslator implements OffsetTranslator {
     private final Set<TopicPartition> changedPartitions = new LinkedHashSet<>();
     private Consumer<TopicPartition> changeListener = partition -> {};
     private boolean indexLoaded;
-private long metadataUpdateNanos;
-/** The latest metadata was requested after this time, at which the previous response arrived. */
-private long metadataRequestNanos;
+    private long metadataUpdateNanos;
+    /** The latest metadata was requested after this time, at which the previous response arrived. */
+    private long metadataRequestNanos;
 
     SiteTranslator(
             Scheduler scheduler,
@@ -59,8 +59,8 @@ private long metadataRequestNanos;
         this.catalog = catalog;
         this.headerBudget = headerBudget;
         this.problems = problems;
-metadataUpdateNanos = scheduler.getNanoTime();
-metadataRequestNanos = metadataUpdateNanos;
+        metadataUpdateNanos = scheduler.getNanoTime();
+        metadataRequestNanos = metadataUpdateNanos;
         scheduler.execute(() -> {
             leaderEpochs.addUpdateListener(this::applyMetadata);
             scheduler.scheduleRepeatedly(
@@ -88,16 +88,20 @@ metadataRequestNanos = metadataUpdateNanos;
     }
 
     @Override
-public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
-    if (metadataRequestNanos - nanoTime > 0) { return true; }
-    // Creating the translator includes its topic in the update.
-    if (getTranslator(partition) != null) { leaderEpochs.requestUpdate(); }
-    deferredPartitions.add(partition);
-    return false;
-}
+    public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
+        if (metadataRequestNanos - nanoTime > 0) {
+            return true;
+        }
+        // Creating the translator includes its topic in the update.
+        if (getTranslator(partition) != null) {
+            leaderEpochs.requestUpdate();
+        }
+        deferredPartitions.add(partition);
+        return false;
+    }
 
-@Override
-public void setChangeListener(Consumer<TopicPartition> listener) {
+    @Override
+    public void setChangeListener(Consumer<TopicPartition> listener) {
         changeListener = listener;
     }
 
@@ -140,13 +144,13 @@ public void setChangeListener(Consumer<TopicPartition> listener) {
     }
 
     private void applyMetadata() {
-    metadataRequestNanos = metadataUpdateNanos;
-    metadataUpdateNanos = scheduler.getNanoTime();
-    translators.values().forEach(PartitionTranslator::onMetadataUpdate);
-    notifyDeferredPartitions();
-}
+        metadataRequestNanos = metadataUpdateNanos;
+        metadataUpdateNanos = scheduler.getNanoTime();
+        translators.values().forEach(PartitionTranslator::onMetadataUpdate);
+        notifyDeferredPartitions();
+    }
 
-private void applyCatalog(TopicCatalog topics) {
+    private void applyCatalog(TopicCatalog topics) {
         for (PartitionTranslator translator : List.copyOf(translators.values())) {
             TopicIdPartition partition = translator.getPartition();
             RemoteTopic remoteTopic = topics.remoteTopics().get(partition.topic());

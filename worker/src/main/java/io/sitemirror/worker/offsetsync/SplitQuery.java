@@ -32,7 +32,8 @@ sealed interface SplitQuery {
      * An origin position within one segment. The consumer has not read the records at or above its offset, nor those of
      * a later leader epoch: if such a record has a lower offset, it has replaced a lost one.
      */
-    record AtOriginPosition(OriginPosition position, long segmentStartOffset, long segmentEndOffset) implements SplitQuery {
+    record AtOriginPosition(OriginPosition position, long segmentStartOffset, long segmentEndOffset)
+            implements SplitQuery {
         /** Keeps probes this fraction of the unmapped interval away from its ends, which bounds their number. */
         private static final double MIN_PROBE_FRACTION = 1.0 / 8;
 
@@ -49,7 +50,9 @@ sealed interface SplitQuery {
         public long findProbeOffset(RangeSplit split, long logStartOffset) {
             long startOffset = split.getUnmappedStartOffset(logStartOffset);
             long length = split.getUnmappedEndOffset() - startOffset;
-            return length > 0 ? startOffset + (long) (interpolateFraction(split, logStartOffset) * (double) length) : NO_PROBE;
+            return length > 0
+                    ? startOffset + (long) (interpolateFraction(split, logStartOffset) * (double) length)
+                    : NO_PROBE;
         }
 
         private double interpolateFraction(RangeSplit split, long logStartOffset) {

@@ -92,23 +92,23 @@ class OffsetSyncScenarioTest {
     }
 
     @Test
-void detectsARecreatedTopicBeforeTheCatalogDoes() {
-    sink.translator.toOrigin(ORIGIN, 0, 0);
-    site.advanceSeconds(1);
-    assertThat(sink.translator.toOrigin(ORIGIN, 0, 0)).isEqualTo(createPosition(0));
-    site.cluster.createTopic(ORIGIN.topic(), 1);
-    long commitNanos = site.scheduler.getNanoTime();
-    sink.translator.setChangeListener(partition -> sink.translator.isTopicCurrent(partition, commitNanos));
+    void detectsARecreatedTopicBeforeTheCatalogDoes() {
+        sink.translator.toOrigin(ORIGIN, 0, 0);
+        site.advanceSeconds(1);
+        assertThat(sink.translator.toOrigin(ORIGIN, 0, 0)).isEqualTo(createPosition(0));
+        site.cluster.createTopic(ORIGIN.topic(), 1);
+        long commitNanos = site.scheduler.getNanoTime();
+        sink.translator.setChangeListener(partition -> sink.translator.isTopicCurrent(partition, commitNanos));
 
-    assertThat(sink.translator.isTopicCurrent(ORIGIN, commitNanos)).isFalse();
-    site.advanceSeconds(1);
+        assertThat(sink.translator.isTopicCurrent(ORIGIN, commitNanos)).isFalse();
+        site.advanceSeconds(1);
 
-    assertThat(sink.translator.isTopicCurrent(ORIGIN, commitNanos)).isTrue();
-    assertThat(sink.translator.toOrigin(ORIGIN, 0, 0)).isNull();
-}
+        assertThat(sink.translator.isTopicCurrent(ORIGIN, commitNanos)).isTrue();
+        assertThat(sink.translator.toOrigin(ORIGIN, 0, 0)).isNull();
+    }
 
-@Test
-void zombieSnapshotDoesNotSurviveCompaction() {
+    @Test
+    void zombieSnapshotDoesNotSurviveCompaction() {
         Worker zombie = sink;
         zombie.process.pause();
         takeOver();
@@ -143,6 +143,29 @@ void zombieSnapshotDoesNotSurviveCompaction() {
     }
 
     @Test
+    void takeoverOfALongCopyWithoutSyncsMapsOnlyItsEnds() {
+        copyRecords(110, 3_000);
+        for (int count = 0; count < 40; count++) {
+            copy.appendMarker(SimulatedSyncSite.PRODUCER, true);
+        }
+        sink.process.kill();
+        site.cluster.createTopic(SyncTopic.NAME, SyncTopic.PARTITION_COUNT);
+
+        takeOver();
+
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(3_000));
+        assertThat(sink.store
+                        .getIndex()
+                        .getMap(CopyId.of(site.getIdPartition(COPY)))
+                        .progress()
+                        .ranges())
+                .hasSize(2)
+                .allMatch(range -> range.recordCount() < 100);
+        assertThat(toLocal(1_500)).isEqualTo(new LocalPosition(1_401, Kind.EXACT));
+        assertThat(toOrigin(701, -1)).isEqualTo(createPosition(800));
+    }
+
+    @Test
     void removesSyncsOnlyAfterTheirTopicWasDeleted() {
         sink.process.kill();
         Worker worker = site.startWorker();
@@ -154,7 +177,9 @@ void zombieSnapshotDoesNotSurviveCompaction() {
         compactSyncTopic();
 
         assertThat(worker.store.getIndex().getCopies()).isEmpty();
-        assertThat(site.getSyncLog(SyncTopic.SNAPSHOT_PARTITION).getRecordHistory()).singleElement().matches(record -> record.value() == null);
+        assertThat(site.getSyncLog(SyncTopic.SNAPSHOT_PARTITION).getRecordHistory())
+                .singleElement()
+                .matches(record -> record.value() == null);
     }
 
     @Test

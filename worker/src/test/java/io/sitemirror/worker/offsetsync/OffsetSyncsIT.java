@@ -39,7 +39,8 @@ class OffsetSyncsIT {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final int RECORD_COUNT = 20_000;
 
-    private final KafkaClients clients = new KafkaClients(EmbeddedKafka.getShared().getClientProperties());
+    private final KafkaClients clients =
+            new KafkaClients(EmbeddedKafka.getShared().getClientProperties());
     private final Admin admin = clients.createAdmin("test");
     private final ProblemRegistry problems = new ProblemRegistry();
     private final InternalTopics internalTopics =
@@ -81,10 +82,14 @@ class OffsetSyncsIT {
         OffsetTranslator translator = syncs.createTranslator(eventLoop, reader);
 
         for (long offset : List.of(1L, 777L, 9_001L, 19_500L, 19_999L)) {
-            awaitResult(() -> translator.toLocal(partition, createPosition(2 * offset)), new LocalPosition(offset, Kind.EXACT));
+            awaitResult(
+                    () -> translator.toLocal(partition, createPosition(2 * offset)),
+                    new LocalPosition(offset, Kind.EXACT));
             awaitResult(() -> translator.toOrigin(partition, offset, -1), createPosition(2 * offset - 1));
         }
-        admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(5_000))).all().get();
+        admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(5_000)))
+                .all()
+                .get();
         awaitResult(() -> translator.toLocal(partition, createPosition(8_000)), new LocalPosition(5_000, Kind.RAISED));
     }
 
@@ -96,22 +101,35 @@ class OffsetSyncsIT {
 
         awaitResult(() -> translator.toOrigin(partition, 70, -1), createPosition(70));
         awaitResult(() -> translator.toLocal(partition, createPosition(70)), new LocalPosition(70, Kind.EXACT));
-        awaitResult(() -> translator.toLocal(partition, new OriginPosition(Uuid.randomUuid(), 0, 70)), new LocalPosition(0, Kind.DIVERGED));
-        awaitResult(() -> translator.toLocal(partition, createPosition(RECORD_COUNT + 1)), new LocalPosition(RECORD_COUNT, Kind.DIVERGED));
+        awaitResult(
+                () -> translator.toLocal(partition, new OriginPosition(Uuid.randomUuid(), 0, 70)),
+                new LocalPosition(0, Kind.DIVERGED));
+        awaitResult(
+                () -> translator.toLocal(partition, createPosition(RECORD_COUNT + 1)),
+                new LocalPosition(RECORD_COUNT, Kind.DIVERGED));
     }
 
     private void startSyncs() {
-        syncs = OffsetSyncs.start(clients, internalTopics, new ObservableValue<>(SimulatedSyncSite.createCatalog(origin, copy)), problems);
+        syncs = OffsetSyncs.start(
+                clients,
+                internalTopics,
+                new ObservableValue<>(SimulatedSyncSite.createCatalog(origin, copy)),
+                problems);
     }
 
     private TopicIdPartition createTopic(String name) throws Exception {
-        return new TopicIdPartition(admin.createTopics(List.of(new NewTopic(name, 1, (short) 1))).topicId(name).get(), 0, name);
+        return new TopicIdPartition(
+                admin.createTopics(List.of(new NewTopic(name, 1, (short) 1)))
+                        .topicId(name)
+                        .get(),
+                0,
+                name);
     }
 
     /** Appends records whose headers show an origin with a marker after every record. */
     private void appendRecords(TopicPartition partition) {
-        try (Producer<byte[], byte[]> producer =
-                new KafkaProducer<>(clients.createProperties("test"), new ByteArraySerializer(), new ByteArraySerializer())) {
+        try (Producer<byte[], byte[]> producer = new KafkaProducer<>(
+                clients.createProperties("test"), new ByteArraySerializer(), new ByteArraySerializer())) {
             for (long offset = 0; offset < RECORD_COUNT; offset++) {
                 ProducerRecord<byte[], byte[]> record = new ProducerRecord<>(partition.topic(), new byte[100]);
                 record.headers().add(OriginHeader.KEY, new OriginHeader(origin.topicId(), 0, 2 * offset).encode());
@@ -129,7 +147,10 @@ class OffsetSyncsIT {
     }
 
     private <T> void awaitResult(Supplier<T> query, T expected) {
-        await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10))
-                .untilAsserted(() -> assertThat(CompletableFuture.supplyAsync(query, eventLoop).get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isEqualTo(expected));
+        await().atMost(TIMEOUT)
+                .pollInterval(Duration.ofMillis(10))
+                .untilAsserted(() -> assertThat(CompletableFuture.supplyAsync(query, eventLoop)
+                                .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                        .isEqualTo(expected));
     }
 }

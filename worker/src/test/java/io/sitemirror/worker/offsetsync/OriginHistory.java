@@ -1,13 +1,12 @@
 package io.sitemirror.worker.offsetsync;
 
-import java.util.BitSet;
-
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +21,11 @@ final class OriginHistory {
     private final Map<OriginHeader, Integer> numbers = new HashMap<>();
 
     /** The number of the entry that preceded each entry in the log, or -1. */
-private final List<Integer> predecessors = new ArrayList<>();
-private final Map<Long, Integer> latestNumbersByOffset = new HashMap<>();
+    private final List<Integer> predecessors = new ArrayList<>();
 
-static OriginHeader getCoordinates(SimulatedLog origin, LogBatch batch) {
+    private final Map<Long, Integer> latestNumbersByOffset = new HashMap<>();
+
+    static OriginHeader getCoordinates(SimulatedLog origin, LogBatch batch) {
         return new OriginHeader(origin.getTopicId(), batch.leaderEpoch(), batch.baseOffset());
     }
 
@@ -34,8 +34,8 @@ static OriginHeader getCoordinates(SimulatedLog origin, LogBatch batch) {
         OriginHeader entry = new OriginHeader(origin.getTopicId(), origin.getLeaderEpoch(), origin.getEndOffset());
         numbers.put(entry, entries.size());
         predecessors.add(latestNumbersByOffset.getOrDefault(entry.offset() - 1, -1));
-latestNumbersByOffset.put(entry.offset(), entries.size());
-entries.add(entry);
+        latestNumbersByOffset.put(entry.offset(), entries.size());
+        entries.add(entry);
         if (marker) {
             origin.appendMarker(SimulatedSyncSite.PRODUCER, true);
         } else {
@@ -56,13 +56,15 @@ entries.add(entry);
     }
 
     /** Returns the entries of the log that ended with {@code lastNumber}, which excludes tails that were lost before. */
-BitSet getReadNumbers(int lastNumber) {
-BitSet readNumbers = new BitSet();
-for (int number = lastNumber; number >= 0; number = predecessors.get(number)) { readNumbers.set(number); }
-return readNumbers;
-}
+    BitSet getReadNumbers(int lastNumber) {
+        BitSet readNumbers = new BitSet();
+        for (int number = lastNumber; number >= 0; number = predecessors.get(number)) {
+            readNumbers.set(number);
+        }
+        return readNumbers;
+    }
 
-/** Returns the number of the last entry that a consumer at {@code position} has passed, or -1. */
+    /** Returns the number of the last entry that a consumer at {@code position} has passed, or -1. */
     int findLastReadNumber(OriginPosition position) {
         int result = -1;
         for (int number = entries.size() - 1; number >= 0; number--) {

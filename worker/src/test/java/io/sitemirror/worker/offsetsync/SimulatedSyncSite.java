@@ -117,8 +117,8 @@ final class SimulatedSyncSite {
 
         @Override
         public void append(int partition, byte[] key, byte[] value, Consumer<Exception> onCompletion) {
-            LogRecord record =
-                    new LogRecord(0, 0, ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value), new Header[0]);
+            LogRecord record = new LogRecord(
+                    0, 0, ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value), new Header[0]);
             cluster.sendRequest(
                     process,
                     () -> getSyncLog(partition).appendRecords(List.of(record)),

@@ -21,18 +21,23 @@ class SyncCodecTest {
     @Property
     void decodesWhatItEncodes(@ForAll Random random) throws Exception {
         OffsetMap map = createMap(random);
-        List<Map.Entry<CopyId, SyncProgress>> batch = List.of(Map.entry(COPY, map.getProgressSince(random.nextInt(400))));
+        List<Map.Entry<CopyId, SyncProgress>> batch =
+                List.of(Map.entry(COPY, map.getProgressSince(random.nextInt(400))));
 
-        assertThat(SyncCodec.decodeKey(ByteBuffer.wrap(SyncCodec.encodeKey(COPY)))).isEqualTo(COPY);
-        assertThat(SyncCodec.decodeSnapshot(ByteBuffer.wrap(SyncCodec.encodeSnapshot(map)))).isEqualTo(map);
-        assertThat(SyncCodec.decodeBatch(ByteBuffer.wrap(SyncCodec.encodeBatch(batch)))).isEqualTo(batch);
+        assertThat(SyncCodec.decodeKey(ByteBuffer.wrap(SyncCodec.encodeKey(COPY))))
+                .isEqualTo(COPY);
+        assertThat(SyncCodec.decodeSnapshot(ByteBuffer.wrap(SyncCodec.encodeSnapshot(map))))
+                .isEqualTo(map);
+        assertThat(SyncCodec.decodeBatch(ByteBuffer.wrap(SyncCodec.encodeBatch(batch))))
+                .isEqualTo(batch);
     }
 
     @Property(tries = 10_000)
     void corruptRecordIsRejectedOrYieldsAValidMap(@ForAll Random random) {
         OffsetMap map = createMap(random);
         byte[] snapshot = SyncCodec.encodeSnapshot(map);
-        byte[] batch = SyncCodec.encodeBatch(List.of(Map.entry(COPY, new OffsetMapBuilder(map, 0).build(0, 0, 2).getProgressSince(100))));
+        byte[] batch = SyncCodec.encodeBatch(List.of(
+                Map.entry(COPY, new OffsetMapBuilder(map, 0).build(0, 0, 2).getProgressSince(100))));
         byte[] corrupted = random.nextBoolean() ? snapshot : batch;
         for (int count = random.nextInt(3); count >= 0; count--) {
             corrupted[random.nextInt(corrupted.length)] = (byte) random.nextInt();
@@ -53,9 +58,11 @@ class SyncCodecTest {
 
     @Example
     void namesAnUnknownFormatVersion() {
-        byte[] value = StoredSyncSnapshot.newBuilder().setFormatVersion(2).build().toByteArray();
+        byte[] value =
+                StoredSyncSnapshot.newBuilder().setFormatVersion(2).build().toByteArray();
 
-        assertThatThrownBy(() -> SyncCodec.decodeSnapshot(ByteBuffer.wrap(value))).hasMessageContaining("format version is 2");
+        assertThatThrownBy(() -> SyncCodec.decodeSnapshot(ByteBuffer.wrap(value)))
+                .hasMessageContaining("format version is 2");
     }
 
     @Example
@@ -72,7 +79,10 @@ class SyncCodecTest {
         assertThat(map.progress().ranges()).hasSizeLessThanOrEqualTo(OffsetMap.MAX_RANGE_COUNT);
         long previousEnd = 0;
         for (OffsetRange range : map.progress().ranges()) {
-            assertThat(new long[] {previousEnd, range.emptyFromOffset(), range.copyOffset(), range.getCopyEndOffset() - 1}).isSorted();
+            assertThat(new long[] {
+                        previousEnd, range.emptyFromOffset(), range.copyOffset(), range.getCopyEndOffset() - 1
+                    })
+                    .isSorted();
             previousEnd = range.getCopyEndOffset();
         }
         assertThat(previousEnd).isLessThanOrEqualTo(map.progress().copyEndOffset());

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -37,7 +38,7 @@ final class TranslationSimulation {
     private final OriginHistory history = new OriginHistory();
     private final double gapProbability;
     /** The origin entry at each copy offset, including those that compaction or retention removed. */
-    private final TreeMap<Long, OriginHeader> copiedEntries = new TreeMap<>();
+    private final NavigableMap<Long, OriginHeader> copiedEntries = new TreeMap<>();
 
     private final List<Query<LocalPosition>> localQueries = new ArrayList<>();
     private final List<Query<OriginPosition>> originQueries = new ArrayList<>();
@@ -208,12 +209,16 @@ final class TranslationSimulation {
         int entryCount = history.getEntryCount();
         int number = entryCount - 1 - random.nextInt(random.nextBoolean() ? entryCount : Math.min(entryCount, 10));
         localQueries.add(new Query<>(
-                partition, number, () -> translatorWorker.translator.toLocal(partition, history.getPositionAfter(number))));
+                partition,
+                number,
+                () -> translatorWorker.translator.toLocal(partition, history.getPositionAfter(number))));
     }
 
     private void addOriginQuery(TopicPartition partition) {
-        int offset = (int) random.nextLong(getLog(partition).getStartOffset(), getLog(partition).getEndOffset() + 1);
-        originQueries.add(new Query<>(partition, offset, () -> translatorWorker.translator.toOrigin(partition, offset, -1)));
+        int offset = (int) random.nextLong(
+                getLog(partition).getStartOffset(), getLog(partition).getEndOffset() + 1);
+        originQueries.add(
+                new Query<>(partition, offset, () -> translatorWorker.translator.toOrigin(partition, offset, -1)));
     }
 
     private void repeatQueries(TopicPartition partition) {
@@ -232,7 +237,8 @@ final class TranslationSimulation {
             addOriginQuery(count % 4 == 0 ? ORIGIN : COPY);
         }
         site.advanceSeconds(2);
-        Map<TopicPartition, TreeMap<Long, Integer>> records = Map.of(ORIGIN, readNumbers(ORIGIN), COPY, readNumbers(COPY));
+        Map<TopicPartition, NavigableMap<Long, Integer>> records =
+                Map.of(ORIGIN, readNumbers(ORIGIN), COPY, readNumbers(COPY));
         checkCopy(records.get(ORIGIN), records.get(COPY));
         for (Query<LocalPosition> query : localQueries) {
             SimulatedLog log = getLog(query.partition);
@@ -243,38 +249,52 @@ final class TranslationSimulation {
         }
         for (Query<OriginPosition> query : originQueries) {
             assertThat(query.result).as("%s", query).isNotNull();
-            checkSplit(records.get(query.partition), query.argument, history.findLastReadNumber(query.result), true, query);
+            checkSplit(
+                    records.get(query.partition),
+                    query.argument,
+                    history.findLastReadNumber(query.result),
+                    true,
+                    query);
         }
         originQueries.clear();
     }
 
     /** Checks that the resume positions caused neither a duplicate nor a gap. */
-    private void checkCopy(TreeMap<Long, Integer> originRecords, TreeMap<Long, Integer> copyRecords) {
+    private void checkCopy(NavigableMap<Long, Integer> originRecords, NavigableMap<Long, Integer> copyRecords) {
         assertThat(List.copyOf(copyRecords.values())).isSorted().hasSameSizeAs(Set.copyOf(copyRecords.values()));
-        Set<Integer> missing = new HashSet<>(originRecords.headMap(recorder.getResumePosition().offset()).values());
+        Set<Integer> missing = new HashSet<>(
+                originRecords.headMap(recorder.getResumePosition().offset()).values());
         copiedEntries.values().forEach(entry -> missing.remove(history.getNumber(entry)));
-        assertThat(missing).as("records before the resume position that were not copied").isEmpty();
+        assertThat(missing)
+                .as("records before the resume position that were not copied")
+                .isEmpty();
     }
 
-    private void checkSplit(TreeMap<Long, Integer> records, long offset, int lastReadNumber, boolean exact, Query<?> query) {
+    private void checkSplit(
+            NavigableMap<Long, Integer> records, long offset, int lastReadNumber, boolean exact, Query<?> query) {
         Map.Entry<Long, Integer> previous = records.lowerEntry(offset);
         if (previous != null) {
             assertThat(previous.getValue()).as("skipped record: %s", query).isLessThanOrEqualTo(lastReadNumber);
         }
-        if (exact) { assertThat(records.tailMap(offset).values()).as("repeated record: %s", query).noneMatch(history.getReadNumbers(lastReadNumber)::get);
+        if (exact) {
+            assertThat(records.tailMap(offset).values())
+                    .as("repeated record: %s", query)
+                    .noneMatch(history.getReadNumbers(lastReadNumber)::get);
         }
     }
 
     /** A copy cannot order an incarnation of which it has no record, and translates it to its log start. */
-    private boolean hasIncarnationOf(TreeMap<Long, Integer> copyRecords, int number) {
+    private boolean hasIncarnationOf(NavigableMap<Long, Integer> copyRecords, int number) {
         Uuid topicId = history.getPositionAfter(number).topicId();
         return topicId.equals(getLog(ORIGIN).getTopicId())
-                || copyRecords.values().stream().anyMatch(other -> history.getPositionAfter(other).topicId().equals(topicId));
+                || copyRecords.values().stream()
+                        .anyMatch(other ->
+                                history.getPositionAfter(other).topicId().equals(topicId));
     }
 
     /** Returns the entry number at the offset of each retained record. */
-    private TreeMap<Long, Integer> readNumbers(TopicPartition partition) {
-        TreeMap<Long, Integer> numbers = new TreeMap<>();
+    private NavigableMap<Long, Integer> readNumbers(TopicPartition partition) {
+        NavigableMap<Long, Integer> numbers = new TreeMap<>();
         for (LogBatch batch : getLog(partition).getBatches(0, Integer.MAX_VALUE)) {
             for (LogRecord record : batch.readRecords()) {
                 OriginHeader entry = OriginHeader.find(record.headers())

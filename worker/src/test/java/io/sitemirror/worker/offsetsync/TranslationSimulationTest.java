@@ -36,18 +36,33 @@ class TranslationSimulationTest {
     /** Reports the log end as the end of every leader epoch. */
     private record EpochIgnoringReader(LogReader delegate) implements LogReader {
         @Override
-        public LogCursor openCursor(TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
+        public LogCursor openCursor(
+                TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
             return delegate.openCursor(partition, position, isolation, listener);
         }
 
         @Override
-        public Cancellable listOffset(TopicPartition partition, long timestampMs, IsolationLevel isolation, Consumer<Long> onResult, Consumer<KafkaException> onError) {
+        public Cancellable listOffset(
+                TopicPartition partition,
+                long timestampMs,
+                IsolationLevel isolation,
+                Consumer<Long> onResult,
+                Consumer<KafkaException> onError) {
             return delegate.listOffset(partition, timestampMs, isolation, onResult, onError);
         }
 
         @Override
-        public Cancellable findEpochEnd(TopicPartition partition, int leaderEpoch, Consumer<LogPosition> onResult, Consumer<KafkaException> onError) {
-            return listOffset(partition, LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED, offset -> onResult.accept(new LogPosition(leaderEpoch, offset)), onError);
+        public Cancellable findEpochEnd(
+                TopicPartition partition,
+                int leaderEpoch,
+                Consumer<LogPosition> onResult,
+                Consumer<KafkaException> onError) {
+            return listOffset(
+                    partition,
+                    LATEST_TIMESTAMP,
+                    IsolationLevel.READ_UNCOMMITTED,
+                    offset -> onResult.accept(new LogPosition(leaderEpoch, offset)),
+                    onError);
         }
     }
 }
