@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeader;
 
 /** The consecutive records that will form one batch. */
 final class RecordSelection {
@@ -69,7 +68,7 @@ final class RecordSelection {
         ProduceBatch.Builder batch = new ProduceBatch.Builder(producer, baseSequence, codec, size);
         for (OriginRecord record : records) {
             Header[] headers = Arrays.copyOf(record.headers(), record.headers().length + 1, Header[].class);
-            headers[headers.length - 1] = new RecordHeader(
+            headers[headers.length - 1] = ProduceBatch.createHeader(
                     OriginHeader.KEY, new OriginHeader(topicId, record.leaderEpoch(), record.offset()).encode());
             batch.addRecord(record.timestamp(), record.key(), record.value(), headers);
         }

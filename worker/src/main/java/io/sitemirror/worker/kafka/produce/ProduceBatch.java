@@ -4,6 +4,7 @@ import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
@@ -25,6 +26,11 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
     /** Returns an upper bound of a record's encoded size before compression. */
     public static int getMaxRecordSize(@Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
         return DefaultRecord.sizeInBytes(Integer.MAX_VALUE, Long.MAX_VALUE, key, value, headers);
+    }
+
+    /** Creates a header, for which Kafka has no public class. */
+    public static Header createHeader(String key, byte[] value) {
+        return new RecordHeader(key, value);
     }
 
     /** Returns the base sequence of the following batch. Sequences wrap from {@link Integer#MAX_VALUE} to 0. */
