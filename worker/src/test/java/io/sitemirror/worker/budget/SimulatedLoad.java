@@ -1,0 +1,89 @@
+package io.sitemirror.worker.budget;
+
+import io.sitemirror.worker.link.pacing.PacedFlow;
+import io.sitemirror.worker.link.pacing.Pacer;
+import io.sitemirror.worker.link.pacing.Priority;
+import io.sitemirror.worker.link.pacing.WireSize;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.testing.WireRecorder;
+import java.time.Duration;
+import java.util.Random;
+
+/** A connection whose bytes go straight to a {@link WireRecorder}. */
+final class SimulatedLoad implements PacedFlow {
+    private static final int BURSTS_PER_SECOND = 100;
+
+    private final Scheduler scheduler;
+    private final Pacer pacer;
+    private final WireRecorder wire;
+    private final Priority priority;
+    private Cancellable arrivals = () -> {};
+    private long queuedBytes;
+    private long busySinceNanos;
+    private long maxBusyNanos;
+
+    SimulatedLoad(Scheduler scheduler, Pacer pacer, WireRecorder wire, Priority priority) {
+        this.scheduler = scheduler;
+        this.pacer = pacer;
+        this.wire = wire;
+        this.priority = priority;
+    }
+
+    void startBacklog() {
+        addBytes(1L << 40);
+    }
+
+    /** Drops the queue, and adds bursts of random size that average {@code bytesPerSecond}. */
+    void setSteadyRate(double bytesPerSecond, Random random) {
+        queuedBytes = 0;
+        arrivals.cancel();
+        if (bytesPerSecond > 0) {
+            arrivals = scheduler.scheduleRepeatedly(Duration.ofSeconds(1).dividedBy(BURSTS_PER_SECOND),
+                    () -> addBytes((long) (2 * random.nextDouble() * bytesPerSecond / BURSTS_PER_SECOND)));
+        }
+    }
+
+    void addBytes(long byteCount) {
+        if (queuedBytes == 0) {
+            busySinceNanos = scheduler.getNanoTime();
+        }
+        queuedBytes += byteCount;
+        scheduler.execute(() -> pacer.requestTransmission(this));
+    }
+
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
+
+    /** Returns the longest time without an empty queue since the previous call, which bounds every byte's delay. */
+    Duration pollMaxBusyTime() {
+        Duration result = Duration.ofNanos(maxBusyNanos);
+        maxBusyNanos = 0;
+        return result;
+    }
+
+    @Override
+    public Priority getPriority() {
+        return priority;
+    }
+
+    @Override
+    public long getSendableBytes() {
+        return queuedBytes;
+    }
+
+    @Override
+    public int transmit(int maxBytes) {
+        int size = (int) Math.min(maxBytes, queuedBytes);
+        queuedBytes -= size;
+        wire.recordBytes(WireSize.addHeaders(size));
+        maxBusyNanos = Math.max(maxBusyNanos, scheduler.getNanoTime() - busySinceNanos);
+        return size;
+    }
+
+    @Override
+    public long sampleDelayedBytes() {
+        return 0;
+    }
+}
