@@ -7,16 +7,17 @@ import io.sitemirror.worker.link.pacing.Pacer;
  *
  * <p>A steady worker asks for its average, because the rest belongs to workers with a backlog. It is then often
  * saturated, so saturation alone does not indicate a backlog. It only raises the demand, slowly at first. The worker is
- * backlogged once it stays saturated at a rate well above its average.
+ * backlogged once the bytes that it has sent above its average exceed what a burst explains (a cumulative sum test).
  */
 final class DemandEstimator {
     private static final double LONG_AVERAGING_SECONDS = 2.0;
     private static final double SHORT_AVERAGING_SECONDS = 0.5;
     private static final double MAX_UNUSED_FRACTION = 0.05;
     private static final double STEADY_HEADROOM = 1.0;
-    private static final double GROWTH_COEFFICIENT = 0.05;
-    private static final double SURGE_FACTOR = 1.4;
-    private static final double SURGE_SECONDS = 0.09;
+    private static final double GROWTH_COEFFICIENT = 0.01;
+    private static final double SURGE_FACTOR = 1.1;
+    private static final double SURGE_SECONDS = 0.15;
+    private static final double MIN_SATURATION_SECONDS = 0.09;
     private static final double PERSISTENT_SATURATION_SECONDS = 1.0;
     private static final double BACKLOG_END_SECONDS = 0.14;
     private static final double MAX_GROWTH_FACTOR = 4;
@@ -25,7 +26,7 @@ final class DemandEstimator {
     private long previousNanos;
     private double averageRate;
     private double saturatedSeconds;
-    private double surgeSeconds;
+    private double surgeBytes;
     private double unsaturatedSeconds;
     private double unsaturatedBytes;
     private boolean surging;
@@ -64,13 +65,13 @@ final class DemandEstimator {
         unsaturatedSeconds = 0;
         unsaturatedBytes = 0;
         saturatedSeconds += seconds;
-        surgeSeconds = rate >= SURGE_FACTOR * averageRate ? surgeSeconds + seconds : 0;
-        surging |= surgeSeconds >= SURGE_SECONDS;
+        surgeBytes = Math.max(0, surgeBytes + (rate - SURGE_FACTOR * averageRate) * seconds);
+ surging |= saturatedSeconds >= MIN_SATURATION_SECONDS && surgeBytes >= SURGE_SECONDS * averageRate;
     }
 
     private void addUnsaturatedInterval(double seconds, long usedBytes) {
         saturatedSeconds = 0;
-        surgeSeconds = 0;
+        surgeBytes = 0;
         unsaturatedSeconds += seconds;
         unsaturatedBytes += usedBytes;
         if (surging && unsaturatedSeconds >= BACKLOG_END_SECONDS) {

@@ -138,7 +138,7 @@ final class FrameSender implements PacedFlow {
             return addTlsOverhead(Frames.HEADER_SIZE + Frames.RECEIPT_SIZE);
         }
         if (!messages.isEmpty()) {
-            return pacer == null || window.isOpen(System.nanoTime()) ? addTlsOverhead(queuedBytes) : 0;
+            return addTlsOverhead(pacer == null ? queuedBytes : Math.min(queuedBytes, window.getAvailableBytes(System.nanoTime())));
         }
         return pendingCloseReason == null ? 0 : addTlsOverhead(Frames.HEADER_SIZE + pendingCloseReason.length());
     }
@@ -212,7 +212,7 @@ final class FrameSender implements PacedFlow {
     }
 
     private static long addTlsOverhead(long size) {
-        return size + ((size - 1) / TLS_RECORD_SIZE + 1) * TLS_RECORD_OVERHEAD;
+        return size + (size + TLS_RECORD_SIZE - 1) / TLS_RECORD_SIZE * TLS_RECORD_OVERHEAD;
     }
 
     private static int removeTlsOverhead(int size) {

@@ -20,6 +20,7 @@ public final class DeliveryWindow {
 
     private static final long UNLIMITED = Long.MAX_VALUE;
     private static final long MIN_WINDOW = RECEIPT_BYTES * 3L / 2;
+    private static final long ADDITIVE_INCREASE = 16 << 10;
     private static final long DEFAULT_ROUND_TRIP_NANOS = 300_000_000;
     private static final long TARGET_DELAY_NANOS = 120_000_000;
     private static final long STALL_DELAY_NANOS = 200_000_000;
@@ -39,6 +40,7 @@ public final class DeliveryWindow {
     private long baseRoundTripNanos = DEFAULT_ROUND_TRIP_NANOS;
     private boolean aboveTarget;
     private long targetCrossedNanos;
+    private long lastReducibleNanos;
 
     /** @param yieldsToCongestion false for the control lane, which stops only for a stall */
     public DeliveryWindow(boolean yieldsToCongestion) {
@@ -71,13 +73,15 @@ public final class DeliveryWindow {
         }
     }
 
-    public boolean isOpen(long nowNanos) {
-        return sentOffset - deliveredOffset < window && !isReceiptOverdue(STALL_DELAY_NANOS, nowNanos);
-    }
+    /** Returns how many more bytes may be sent now. */
+public long getAvailableBytes(long nowNanos) {
+long availableBytes = window - (sentOffset - deliveredOffset);
+return availableBytes < WireSize.SEGMENT_SIZE || isReceiptOverdue(STALL_DELAY_NANOS, nowNanos) ? 0 : availableBytes; }
 
     /** Returns the bytes that may be waiting in a queue of the path, or 0 if receipts arrive on time. */
     public long getDelayedBytes(long nowNanos) {
-        return isReceiptOverdue(JITTER_NANOS, nowNanos) ? getUnconfirmedBytesBefore(nowNanos - baseRoundTripNanos) : 0;
+        long unconfirmedBytes = getUnconfirmedBytesBefore(nowNanos - baseRoundTripNanos);
+return unconfirmedBytes >= 2 * RECEIPT_BYTES || isReceiptOverdue(JITTER_NANOS, nowNanos) ? unconfirmedBytes : 0;
     }
 
     private boolean isReceiptOverdue(long toleranceNanos, long nowNanos) {
@@ -107,14 +111,15 @@ public final class DeliveryWindow {
             aboveTarget = !aboveTarget;
             targetCrossedNanos = nowNanos;
         }
+        if ((yieldsToCongestion && window > MIN_WINDOW) || !aboveTarget) { lastReducibleNanos = nowNanos; }
         long elapsedNanos = nowNanos - targetCrossedNanos;
         double scale = Math.min(1.5, (double) targetNanos / Math.max(1, roundTripNanos));
         if (!aboveTarget) {
             boolean recovered = elapsedNanos > RECOVERY_NANOS && roundTripNanos < targetNanos - TARGET_DELAY_NANOS / 2;
-            window = recovered ? UNLIMITED : Math.max(window, (long) (sample.inFlightBytes * scale));
-        } else if (elapsedNanos > RECOVERY_NANOS && (window == MIN_WINDOW || !yieldsToCongestion)) {
+            window = recovered ? UNLIMITED : Math.max(window, (long) (sample.inFlightBytes * scale) + ADDITIVE_INCREASE);
+        } else if (elapsedNanos > RECOVERY_NANOS && nowNanos - lastReducibleNanos > RECOVERY_NANOS) {
             // A delay that persists at the minimum window comes from a longer route or from other traffic.
-            baseRoundTripNanos = Math.min(roundTripNanos, minRoundTripNanos + MAX_BASE_INCREASE_NANOS);
+            baseRoundTripNanos = Math.min(roundTripNanos - TARGET_DELAY_NANOS * 2 / 3, minRoundTripNanos + MAX_BASE_INCREASE_NANOS);
         } else if (elapsedNanos > CONGESTION_PERSISTENCE_NANOS && yieldsToCongestion) {
             window = Math.max(MIN_WINDOW, Math.min(window, (long) ((sample.inFlightBytes - sample.size) * scale)));
         }

@@ -27,7 +27,7 @@ public final class Pacer {
     private static final int MAX_QUANTUM = 256 << 10;
     private static final long MIN_WAIT_NANOS = 1_000_000;
     private static final long MAX_WAIT_NANOS = 25_000_000;
-    private static final long SAMPLE_INTERVAL_NANOS = 10_000_000;
+    private static final long SAMPLE_INTERVAL_NANOS = 5_000_000;
     private static final long COMPENSATION_INTERVAL_NANOS = 400_000_000;
 
     private final Set<PacedFlow> flows = new LinkedHashSet<>();
@@ -170,9 +170,9 @@ public final class Pacer {
         }
         peakDelayedBytes = Math.max(peakDelayedBytes, delayedBytes);
         if (nowNanos - lastCompensationNanos >= COMPENSATION_INTERVAL_NANOS) {
-            // A saturated bucket is empty, so its share of the margin is free for a queue of the same size.
-            long drainedBytes = peakDelayedBytes - delayedBytes - getAllowance().getBucketSize();
-            allowance.consume(Math.max(0, drainedBytes), Priority.DATA);
+            // A saturated bucket is empty, which leaves the margin of the budget to a short queue.
+            
+            if (peakDelayedBytes > getAllowance().getBucketSize() * 7 / 4) { allowance.consume(peakDelayedBytes - delayedBytes, Priority.DATA); }
             lastCompensationNanos = nowNanos;
             peakDelayedBytes = delayedBytes;
         }

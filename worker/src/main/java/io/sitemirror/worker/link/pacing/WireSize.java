@@ -1,9 +1,9 @@
 package io.sitemirror.worker.link.pacing;
 
-/** The size of TCP traffic in Ethernet frames at an MTU of 1500 bytes, with IPv4 and TCP timestamps. */
+/** The size of TCP traffic in IP packets at an MTU of 1500 bytes, with IPv4 and TCP timestamps. */
 public final class WireSize {
-    /** The Ethernet, IP and TCP headers of one packet. */
-    public static final int HEADER_SIZE = 14 + 20 + 32;
+    /** The IP and TCP headers of one packet. */
+    public static final int HEADER_SIZE = 20 + 32;
 
     static final int SEGMENT_SIZE = 1448;
     static final int PACKET_SIZE = SEGMENT_SIZE + HEADER_SIZE;

@@ -50,7 +50,7 @@ class NettyTransportTest extends TransportFixture {
                 .containsExactly("harbor", "records", 1);
         assertThat(List.of(traffic.sentBytes(), traffic.receivedBytes()))
                 .allSatisfy(
-                        wireSize -> assertThat((double) wireSize / payloadSize).isBetween(1.06, 1.5));
+                        wireSize -> assertThat((double) wireSize / payloadSize).isBetween(1.05, 1.5));
     }
 
     @Test

@@ -130,7 +130,7 @@ class CongestedPathTest {
 
         @Override
         public long getSendableBytes() {
-            return window.isOpen(simulation.getNanoTime()) ? Integer.MAX_VALUE : 0;
+            return Math.min(Integer.MAX_VALUE, window.getAvailableBytes(simulation.getNanoTime()));
         }
 
         @Override
