@@ -13,13 +13,12 @@ final class DemandEstimator {
     private static final double LONG_AVERAGING_SECONDS = 2.0;
     private static final double SHORT_AVERAGING_SECONDS = 0.5;
     private static final double MAX_UNUSED_FRACTION = 0.05;
-    private static final double STEADY_HEADROOM = 1.0;
     private static final double GROWTH_COEFFICIENT = 0.01;
     private static final double SURGE_FACTOR = 1.1;
     private static final double SURGE_SECONDS = 0.15;
     private static final double MIN_SATURATION_SECONDS = 0.09;
     private static final double PERSISTENT_SATURATION_SECONDS = 1.0;
-    private static final double BACKLOG_END_SECONDS = 0.14;
+    private static final double BACKLOG_END_SECONDS = 0.09;
     private static final double MAX_GROWTH_FACTOR = 4;
 
     private Pacer.Usage previousUsage;
@@ -28,7 +27,8 @@ final class DemandEstimator {
     private double saturatedSeconds;
     private double surgeBytes;
     private double unsaturatedSeconds;
-    private double unsaturatedBytes;
+    private double steadySeconds;
+ private double steadyBytes;
     private boolean surging;
 
     DemandEstimator(Pacer.Usage usage, long nowNanos) {
@@ -57,13 +57,14 @@ final class DemandEstimator {
         }
         double growth = GROWTH_COEFFICIENT * (saturatedSeconds + Math.pow(saturatedSeconds, 2));
         return new Demand(
-                (long) (averageRate * Math.min(MAX_GROWTH_FACTOR, STEADY_HEADROOM + growth)),
+                (long) (averageRate * Math.min(MAX_GROWTH_FACTOR, 1 + growth)),
                 saturatedSeconds >= PERSISTENT_SATURATION_SECONDS);
     }
 
     private void addSaturatedInterval(double seconds, double rate) {
         unsaturatedSeconds = 0;
-        unsaturatedBytes = 0;
+        steadySeconds = 0;
+ steadyBytes = 0;
         saturatedSeconds += seconds;
         surgeBytes = Math.max(0, surgeBytes + (rate - SURGE_FACTOR * averageRate) * seconds);
  surging |= saturatedSeconds >= MIN_SATURATION_SECONDS && surgeBytes >= SURGE_SECONDS * averageRate;
@@ -72,11 +73,12 @@ final class DemandEstimator {
     private void addUnsaturatedInterval(double seconds, long usedBytes) {
         saturatedSeconds = 0;
         surgeBytes = 0;
-        unsaturatedSeconds += seconds;
-        unsaturatedBytes += usedBytes;
-        if (surging && unsaturatedSeconds >= BACKLOG_END_SECONDS) {
+        // The first interval still contains the end of the backlog.
+if (unsaturatedSeconds > 0) { steadySeconds += seconds; steadyBytes += usedBytes; }
+unsaturatedSeconds += seconds;
+        if (surging && steadySeconds >= BACKLOG_END_SECONDS) {
             surging = false;
-            averageRate = unsaturatedBytes / unsaturatedSeconds;
+            averageRate = steadyBytes / steadySeconds;
         }
     }
 }

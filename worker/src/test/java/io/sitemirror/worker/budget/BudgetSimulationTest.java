@@ -59,7 +59,10 @@ class BudgetSimulationTest {
             link.simulation.advanceTime(Duration.ofMillis(link.random.nextInt(2_500)));
             shuffleLoads(link);
         }
-        link.simulation.advanceTime(Duration.ofNanos(Math.max(0, faultsEndNanos - link.simulation.getNanoTime())).plusSeconds(8));
+        link.simulation.advanceTime(Duration.ofNanos(Math.max(0, faultsEndNanos - link.simulation.getNanoTime())));
+// Queues from the faults would end at arbitrary times; LinkBudgetsTest bounds the cost of such a handover.
+shuffleLoads(link);
+link.simulation.advanceTime(Duration.ofSeconds(8));
 
         List<WireRecorder> wires = List.of(link.inboundWire, link.outboundWire);
         for (WireRecorder wire : wires) {

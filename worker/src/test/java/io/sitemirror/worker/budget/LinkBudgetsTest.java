@@ -40,15 +40,25 @@ class LinkBudgetsTest {
     @CsvSource({"0.15, 0", "0.6, 10"})
     void doesNotDelaySteadyTraffic(double steadyLoad, int maxDelayMillis) {
         startSteadyLoad(steadyLoad);
-        link.workers.forEach(worker -> worker.data.pollMaxBusyTime());
+        link.workers.forEach(worker -> worker.data.pollMaxDelay());
 
         link.simulation.advanceTime(ofSeconds(20));
 
-        assertThat(link.workers).allSatisfy(worker -> assertThat(worker.data.pollMaxBusyTime()).isLessThanOrEqualTo(ofMillis(maxDelayMillis)));
+        assertThat(link.workers).allSatisfy(worker -> assertThat(worker.data.pollMaxDelay()).isLessThanOrEqualTo(ofMillis(maxDelayMillis)));
     }
 
-    @Test
-    void reassignsTheShareOfAnEvictedWorker() {
+@Test
+void reassignsTheShareOfAFinishedBacklog() {
+startBacklogs();
+
+link.east.members.forEach(worker -> worker.data.setSteadyRate(0.025 * BUDGET, link.random));
+link.simulation.advanceTime(ofMillis(400));
+
+assertThat(link.measureUtilization(link.inboundWire, ofSeconds(1))).isGreaterThan(0.95);
+}
+
+@Test
+void reassignsTheShareOfAnEvictedWorker() {
         startBacklogs();
 
         killWorker(link.north.members.get(1));

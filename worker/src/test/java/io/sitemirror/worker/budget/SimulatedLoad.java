@@ -8,20 +8,25 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.testing.WireRecorder;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.Random;
 
 /** A connection whose bytes go straight to a {@link WireRecorder}. */
 final class SimulatedLoad implements PacedFlow {
     private static final int BURSTS_PER_SECOND = 100;
 
+private record Burst(long endOffset, long arrivalNanos) {}
+
+private final Queue<Burst> bursts = new ArrayDeque<>();
     private final Scheduler scheduler;
     private final Pacer pacer;
     private final WireRecorder wire;
     private final Priority priority;
     private Cancellable arrivals = () -> {};
     private long queuedBytes;
-    private long busySinceNanos;
-    private long maxBusyNanos;
+    private long sentBytes;
+    private long maxDelayNanos;
 
     SimulatedLoad(Scheduler scheduler, Pacer pacer, WireRecorder wire, Priority priority) {
         this.scheduler = scheduler;
@@ -36,7 +41,7 @@ final class SimulatedLoad implements PacedFlow {
 
     /** Drops the queue, and adds bursts of random size that average {@code bytesPerSecond}. */
     void setSteadyRate(double bytesPerSecond, Random random) {
-        queuedBytes = 0;
+        queuedBytes = 0; bursts.clear();
         arrivals.cancel();
         if (bytesPerSecond > 0) {
             arrivals = scheduler.scheduleRepeatedly(Duration.ofSeconds(1).dividedBy(BURSTS_PER_SECOND),
@@ -45,10 +50,8 @@ final class SimulatedLoad implements PacedFlow {
     }
 
     void addBytes(long byteCount) {
-        if (queuedBytes == 0) {
-            busySinceNanos = scheduler.getNanoTime();
-        }
         queuedBytes += byteCount;
+ bursts.add(new Burst(sentBytes + queuedBytes, scheduler.getNanoTime()));
         scheduler.execute(() -> pacer.requestTransmission(this));
     }
 
@@ -56,10 +59,10 @@ final class SimulatedLoad implements PacedFlow {
         return queuedBytes;
     }
 
-    /** Returns the longest time without an empty queue since the previous call, which bounds every byte's delay. */
-    Duration pollMaxBusyTime() {
-        Duration result = Duration.ofNanos(maxBusyNanos);
-        maxBusyNanos = 0;
+    /** Returns the longest wait of any byte since the previous call. */
+    Duration pollMaxDelay() {
+        Duration result = Duration.ofNanos(maxDelayNanos);
+        maxDelayNanos = 0;
         return result;
     }
 
@@ -78,7 +81,8 @@ final class SimulatedLoad implements PacedFlow {
         int size = (int) Math.min(maxBytes, queuedBytes);
         queuedBytes -= size;
         wire.recordBytes(WireSize.addHeaders(size));
-        maxBusyNanos = Math.max(maxBusyNanos, scheduler.getNanoTime() - busySinceNanos);
+        sentBytes += size;
+while (!bursts.isEmpty() && bursts.element().endOffset <= sentBytes) { maxDelayNanos = Math.max(maxDelayNanos, scheduler.getNanoTime() - bursts.remove().arrivalNanos); }
         return size;
     }
 
