@@ -13,7 +13,7 @@ final class DemandEstimator {
     private static final double LONG_AVERAGING_SECONDS = 2.0;
     private static final double SHORT_AVERAGING_SECONDS = 0.5;
     private static final double MAX_UNUSED_FRACTION = 0.05;
-    private static final double GROWTH_COEFFICIENT = 0.01;
+    private static final double GROWTH_COEFFICIENT = 0.015;
     private static final double SURGE_FACTOR = 1.1;
     private static final double SURGE_SECONDS = 0.15;
     private static final double MIN_SATURATION_SECONDS = 0.09;

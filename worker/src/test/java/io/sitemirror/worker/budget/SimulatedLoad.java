@@ -45,7 +45,7 @@ private final Queue<Burst> bursts = new ArrayDeque<>();
         arrivals.cancel();
         if (bytesPerSecond > 0) {
             arrivals = scheduler.scheduleRepeatedly(Duration.ofSeconds(1).dividedBy(BURSTS_PER_SECOND),
-                    () -> addBytes((long) (2 * random.nextDouble() * bytesPerSecond / BURSTS_PER_SECOND)));
+                    () -> addBytes(1 + (long) (2 * random.nextDouble() * bytesPerSecond / BURSTS_PER_SECOND)));
         }
     }
 
