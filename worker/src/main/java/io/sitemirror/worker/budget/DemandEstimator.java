@@ -28,7 +28,7 @@ final class DemandEstimator {
     private double surgeBytes;
     private double unsaturatedSeconds;
     private double steadySeconds;
- private double steadyBytes;
+    private double steadyBytes;
     private boolean surging;
 
     DemandEstimator(Pacer.Usage usage, long nowNanos) {
@@ -46,7 +46,8 @@ final class DemandEstimator {
         previousNanos = nowNanos;
         double rate = usedBytes / seconds;
         boolean unconstrained = unsaturatedSeconds > SHORT_AVERAGING_SECONDS;
-        averageRate += (rate - averageRate) * Math.min(1, seconds / (unconstrained ? SHORT_AVERAGING_SECONDS : LONG_AVERAGING_SECONDS));
+        averageRate += (rate - averageRate)
+                * Math.min(1, seconds / (unconstrained ? SHORT_AVERAGING_SECONDS : LONG_AVERAGING_SECONDS));
         if (saturated) {
             addSaturatedInterval(seconds, rate);
         } else {
@@ -64,18 +65,21 @@ final class DemandEstimator {
     private void addSaturatedInterval(double seconds, double rate) {
         unsaturatedSeconds = 0;
         steadySeconds = 0;
- steadyBytes = 0;
+        steadyBytes = 0;
         saturatedSeconds += seconds;
         surgeBytes = Math.max(0, surgeBytes + (rate - SURGE_FACTOR * averageRate) * seconds);
- surging |= saturatedSeconds >= MIN_SATURATION_SECONDS && surgeBytes >= SURGE_SECONDS * averageRate;
+        surging |= saturatedSeconds >= MIN_SATURATION_SECONDS && surgeBytes >= SURGE_SECONDS * averageRate;
     }
 
     private void addUnsaturatedInterval(double seconds, long usedBytes) {
         saturatedSeconds = 0;
         surgeBytes = 0;
         // The first interval still contains the end of the backlog.
-if (unsaturatedSeconds > 0) { steadySeconds += seconds; steadyBytes += usedBytes; }
-unsaturatedSeconds += seconds;
+        if (unsaturatedSeconds > 0) {
+            steadySeconds += seconds;
+            steadyBytes += usedBytes;
+        }
+        unsaturatedSeconds += seconds;
         if (surging && steadySeconds >= BACKLOG_END_SECONDS) {
             surging = false;
             averageRate = steadyBytes / steadySeconds;

@@ -33,7 +33,7 @@ final class LeaseHolder implements ConnectionHandler {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
     private static final long EXTENSION_THRESHOLD_NANOS = Duration.ofMillis(400).toNanos();
     private static final double SIGNIFICANT_DECREASE = 0.98;
- private static final double MIN_BACKLOG_DEMAND = 0.01;
+    private static final double MIN_BACKLOG_DEMAND = 0.01;
 
     /** A new leader may not know a member that joined more recently than this, so such a member extends no lease. */
     private static final long MIN_MEMBERSHIP_NANOS = LeaseTiming.LEASE_NANOS;
@@ -174,8 +174,9 @@ final class LeaseHolder implements ConnectionHandler {
 
     private void sendRequest() {
         if (connection != null && connection.isWritable()) {
-            long minDemandRate = demand.backlogged() && demand.rate() > 2 * rate ? (long) (maxRate * MIN_BACKLOG_DEMAND) : 0;
-connection.send(request.setRequestTimeNanos(scheduler.getNanoTime())
+            long minDemandRate =
+                    demand.backlogged() && demand.rate() > 2 * rate ? (long) (maxRate * MIN_BACKLOG_DEMAND) : 0;
+            connection.send(request.setRequestTimeNanos(scheduler.getNanoTime())
                     .setHeldRate(rate)
                     .setDemandRate(Math.max(minDemandRate, Math.min(demand.rate(), maxRate)))
                     .setBacklogged(demand.backlogged())

@@ -31,7 +31,8 @@ class BudgetSimulationTest {
         assertBudgetIsExceeded(link -> link.simulation.scheduleRepeatedly(Duration.ofMillis(20), () -> {
             for (Worker worker : link.workers) {
                 worker.process.execute(() -> worker.pacer.setLease(
-                        worker.pacer.getRate(), worker.process.getNanoTime() + Duration.ofDays(1).toNanos()));
+                        worker.pacer.getRate(),
+                        worker.process.getNanoTime() + Duration.ofDays(1).toNanos()));
             }
         }));
     }
@@ -60,26 +61,31 @@ class BudgetSimulationTest {
             shuffleLoads(link, 0.3);
         }
         link.simulation.advanceTime(Duration.ofNanos(Math.max(0, faultsEndNanos - link.simulation.getNanoTime())));
-// The queues of steady loads would drain at arbitrary times, and each handover of a share takes a round trip.
-// LinkBudgetsTest covers handovers and steady loads.
-shuffleLoads(link, 0);
-link.simulation.advanceTime(Duration.ofSeconds(11));
+        // The queues of steady loads would drain at arbitrary times, and each handover of a share takes a round trip.
+        // LinkBudgetsTest covers handovers and steady loads.
+        shuffleLoads(link, 0);
+        link.simulation.advanceTime(Duration.ofSeconds(11));
 
         List<WireRecorder> wires = List.of(link.inboundWire, link.outboundWire);
         for (WireRecorder wire : wires) {
             assertThat(wire.getPeakRate()).as(PEAK_DESCRIPTION).isLessThanOrEqualTo(BUDGET);
         }
         for (WireRecorder wire : wires) {
-            assertThat(wire.getRecentRate(Duration.ofSeconds(6)) / BUDGET).as("utilization").isGreaterThanOrEqualTo(0.95);
+            assertThat(wire.getRecentRate(Duration.ofSeconds(6)) / BUDGET)
+                    .as("utilization")
+                    .isGreaterThanOrEqualTo(0.95);
         }
     }
 
     /** Makes each worker idle, steady or backlogged, with at least one backlog per direction. */
     private static void shuffleLoads(SimulatedLink link, double steadyFraction) {
         for (WireRecorder wire : List.of(link.inboundWire, link.outboundWire)) {
-            List<Worker> senders = link.workers.stream().filter(worker -> worker.site.wire.equals(wire) && !worker.process.isKilled()).toList();
+            List<Worker> senders = link.workers.stream()
+                    .filter(worker -> worker.site.wire.equals(wire) && !worker.process.isKilled())
+                    .toList();
             for (Worker sender : senders) {
-                sender.data.setSteadyRate(link.random.nextInt(3) * steadyFraction * BUDGET / senders.size(), link.random);
+                sender.data.setSteadyRate(
+                        link.random.nextInt(3) * steadyFraction * BUDGET / senders.size(), link.random);
             }
             for (int count = 1 + link.random.nextInt(2); count > 0 && !senders.isEmpty(); count--) {
                 selectElement(senders, link.random).data.startBacklog();
@@ -95,7 +101,8 @@ link.simulation.advanceTime(Duration.ofSeconds(11));
         }
         Worker worker = link.random.nextBoolean() ? site.members.get(0) : selectElement(site.members, link.random);
         Runnable eviction = () -> link.simulation.schedule(
-                Duration.ofMillis(Math.min(duration.toMillis(), link.random.nextInt(2_000))), () -> site.evictMember(worker));
+                Duration.ofMillis(Math.min(duration.toMillis(), link.random.nextInt(2_000))),
+                () -> site.evictMember(worker));
         switch (link.random.nextInt(6)) {
             case 0 -> {
                 worker.process.kill();
@@ -132,7 +139,10 @@ link.simulation.advanceTime(Duration.ofSeconds(11));
                 return cutRoute(link, site.name, selectElement(link.sites, link.random).name);
             }
             default -> {
-                return cutRoute(link, worker.getSelf().address(), selectElement(link.workers, link.random).getSelf().address());
+                return cutRoute(
+                        link,
+                        worker.getSelf().address(),
+                        selectElement(link.workers, link.random).getSelf().address());
             }
         }
     }

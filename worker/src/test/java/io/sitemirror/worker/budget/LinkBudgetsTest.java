@@ -44,21 +44,23 @@ class LinkBudgetsTest {
 
         link.simulation.advanceTime(ofSeconds(20));
 
-        assertThat(link.workers).allSatisfy(worker -> assertThat(worker.data.pollMaxDelay()).isLessThanOrEqualTo(ofMillis(maxDelayMillis)));
+        assertThat(link.workers)
+                .allSatisfy(
+                        worker -> assertThat(worker.data.pollMaxDelay()).isLessThanOrEqualTo(ofMillis(maxDelayMillis)));
     }
 
-@Test
-void reassignsTheShareOfAFinishedBacklog() {
-startBacklogs();
+    @Test
+    void reassignsTheShareOfAFinishedBacklog() {
+        startBacklogs();
 
-link.east.members.forEach(worker -> worker.data.setSteadyRate(0.025 * BUDGET, link.random));
-link.simulation.advanceTime(ofMillis(400));
+        link.east.members.forEach(worker -> worker.data.setSteadyRate(0.025 * BUDGET, link.random));
+        link.simulation.advanceTime(ofMillis(400));
 
-assertThat(link.measureUtilization(link.inboundWire, ofSeconds(1))).isGreaterThan(0.95);
-}
+        assertThat(link.measureUtilization(link.inboundWire, ofSeconds(1))).isGreaterThan(0.95);
+    }
 
-@Test
-void reassignsTheShareOfAnEvictedWorker() {
+    @Test
+    void reassignsTheShareOfAnEvictedWorker() {
         startBacklogs();
 
         killWorker(link.north.members.get(1));
@@ -161,7 +163,8 @@ void reassignsTheShareOfAnEvictedWorker() {
 
     private void startSteadyLoad(double budgetFraction) {
         for (SimulatedLink.Site site : List.of(link.north, link.east)) {
-            site.members.forEach(worker -> worker.data.setSteadyRate(budgetFraction * BUDGET / 2 / site.members.size(), link.random));
+            site.members.forEach(worker ->
+                    worker.data.setSteadyRate(budgetFraction * BUDGET / 2 / site.members.size(), link.random));
         }
         link.simulation.advanceTime(ofSeconds(3));
     }

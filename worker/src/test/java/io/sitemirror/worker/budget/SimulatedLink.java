@@ -59,7 +59,8 @@ final class SimulatedLink {
     }
 
     static MirrorConfig createConfig(String budget) {
-        return TestConfigs.createThreeSites("links: {%s: {site: harbor, peers: [north, east], budget: %s}}".formatted(LINK_NAME, budget));
+        return TestConfigs.createThreeSites(
+                "links: {%s: {site: harbor, peers: [north, east], budget: %s}}".formatted(LINK_NAME, budget));
     }
 
     /** Runs for {@code period}, and returns the fraction of {@link #BUDGET} that passed {@code wire}. */
@@ -105,7 +106,9 @@ final class SimulatedLink {
         private void startGeneration() {
             generation++;
             List<WorkerInfo> infos = members.stream().map(Worker::getSelf).toList();
-            assignment = infos.isEmpty() ? null : new SiteAssignment(name, generation, infos, infos.get(0), List.of(), Map.of(), List.of());
+            assignment = infos.isEmpty()
+                    ? null
+                    : new SiteAssignment(name, generation, infos, infos.get(0), List.of(), Map.of(), List.of());
         }
     }
 
@@ -130,7 +133,8 @@ final class SimulatedLink {
             data = new SimulatedLoad(process, pacer, site.wire, Priority.DATA);
             control = new SimulatedLoad(process, pacer, site.wire, Priority.CONTROL);
             process.scheduleRepeatedly(Duration.ofMillis(50 + random.nextInt(100)), this::refreshAssignments);
-            LinkBudgets.start(site.name, config, network.addWorker(site.name, self.address(), process), pacers, this, problems);
+            LinkBudgets.start(
+                    site.name, config, network.addWorker(site.name, self.address(), process), pacers, this, problems);
         }
 
         @Override
@@ -147,8 +151,11 @@ final class SimulatedLink {
         public void confirmAssignment(Executor executor, Consumer<SiteAssignment> callback) {
             process.schedule(Duration.ofMillis(1 + random.nextInt(40)), () -> {
                 SiteAssignment local = assignments.get().get(site.name);
-                if (local != null && (confirmsStaleAssignments || (canReachCoordinator() && local.equals(site.assignment)))) {
-                    process.schedule(Duration.ofMillis(random.nextInt(20)), () -> executor.execute(() -> callback.accept(local)));
+                if (local != null
+                        && (confirmsStaleAssignments || (canReachCoordinator() && local.equals(site.assignment)))) {
+                    process.schedule(
+                            Duration.ofMillis(random.nextInt(20)),
+                            () -> executor.execute(() -> callback.accept(local)));
                 } else {
                     confirmAssignment(executor, callback);
                 }
@@ -162,7 +169,8 @@ final class SimulatedLink {
         private void refreshAssignments() {
             Map<String, SiteAssignment> view = new TreeMap<>(assignments.get());
             for (Site source : sites) {
-                if (source.assignment != null && (source.equals(site) ? canReachCoordinator() : !directoryUnreachable)) {
+                if (source.assignment != null
+                        && (source.equals(site) ? canReachCoordinator() : !directoryUnreachable)) {
                     view.put(source.name, source.assignment);
                 }
             }

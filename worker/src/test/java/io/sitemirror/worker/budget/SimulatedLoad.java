@@ -16,9 +16,9 @@ import java.util.Random;
 final class SimulatedLoad implements PacedFlow {
     private static final int BURSTS_PER_SECOND = 100;
 
-private record Burst(long endOffset, long arrivalNanos) {}
+    private record Burst(long endOffset, long arrivalNanos) {}
 
-private final Queue<Burst> bursts = new ArrayDeque<>();
+    private final Queue<Burst> bursts = new ArrayDeque<>();
     private final Scheduler scheduler;
     private final Pacer pacer;
     private final WireRecorder wire;
@@ -41,17 +41,19 @@ private final Queue<Burst> bursts = new ArrayDeque<>();
 
     /** Drops the queue, and adds bursts of random size that average {@code bytesPerSecond}. */
     void setSteadyRate(double bytesPerSecond, Random random) {
-        queuedBytes = 0; bursts.clear();
+        queuedBytes = 0;
+        bursts.clear();
         arrivals.cancel();
         if (bytesPerSecond > 0) {
-            arrivals = scheduler.scheduleRepeatedly(Duration.ofSeconds(1).dividedBy(BURSTS_PER_SECOND),
+            arrivals = scheduler.scheduleRepeatedly(
+                    Duration.ofSeconds(1).dividedBy(BURSTS_PER_SECOND),
                     () -> addBytes(1 + (long) (2 * random.nextDouble() * bytesPerSecond / BURSTS_PER_SECOND)));
         }
     }
 
     void addBytes(long byteCount) {
         queuedBytes += byteCount;
- bursts.add(new Burst(sentBytes + queuedBytes, scheduler.getNanoTime()));
+        bursts.add(new Burst(sentBytes + queuedBytes, scheduler.getNanoTime()));
         scheduler.execute(() -> pacer.requestTransmission(this));
     }
 
@@ -82,7 +84,9 @@ private final Queue<Burst> bursts = new ArrayDeque<>();
         queuedBytes -= size;
         wire.recordBytes(WireSize.addHeaders(size));
         sentBytes += size;
-while (!bursts.isEmpty() && bursts.element().endOffset <= sentBytes) { maxDelayNanos = Math.max(maxDelayNanos, scheduler.getNanoTime() - bursts.remove().arrivalNanos); }
+        while (!bursts.isEmpty() && bursts.element().endOffset <= sentBytes) {
+            maxDelayNanos = Math.max(maxDelayNanos, scheduler.getNanoTime() - bursts.remove().arrivalNanos);
+        }
         return size;
     }
 

@@ -40,7 +40,12 @@ class ReconnectingConnectionTest {
     private final List<String> clientEvents = new ArrayList<>();
     private final List<String> serverEvents = new ArrayList<>();
     private final ReconnectingConnection connection = new ReconnectingConnection(
-            network.addWorker("north", new HostPort("client", 1)), simulation, "harbor", () -> SERVER, Service.RECORDS, new Recorder(clientEvents));
+            network.addWorker("north", new HostPort("client", 1)),
+            simulation,
+            "harbor",
+            () -> SERVER,
+            Service.RECORDS,
+            new Recorder(clientEvents));
 
     ReconnectingConnectionTest() {
         network.setDelay("north", "harbor", ofMillis(90));

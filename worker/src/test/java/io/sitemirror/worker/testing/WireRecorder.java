@@ -31,7 +31,10 @@ public final class WireRecorder {
     /** Returns the bytes per second during the {@code period} that ends now. */
     public double getRecentRate(Duration period) {
         int endIndex = getCurrentIndex();
-        return Arrays.stream(bytesByMillisecond, endIndex - (int) period.toMillis(), endIndex).average().orElseThrow() * 1_000;
+        return Arrays.stream(bytesByMillisecond, endIndex - (int) period.toMillis(), endIndex)
+                        .average()
+                        .orElseThrow()
+                * 1_000;
     }
 
     private int getCurrentIndex() {

@@ -138,7 +138,8 @@ final class FrameSender implements PacedFlow {
             return addTlsOverhead(Frames.HEADER_SIZE + Frames.RECEIPT_SIZE);
         }
         if (!messages.isEmpty()) {
-            return addTlsOverhead(pacer == null ? queuedBytes : Math.min(queuedBytes, window.getAvailableBytes(System.nanoTime())));
+            return addTlsOverhead(
+                    pacer == null ? queuedBytes : Math.min(queuedBytes, window.getAvailableBytes(System.nanoTime())));
         }
         return pendingCloseReason == null ? 0 : addTlsOverhead(Frames.HEADER_SIZE + pendingCloseReason.length());
     }

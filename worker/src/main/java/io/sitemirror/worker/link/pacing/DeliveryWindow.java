@@ -74,14 +74,17 @@ public final class DeliveryWindow {
     }
 
     /** Returns how many more bytes may be sent now. */
-public long getAvailableBytes(long nowNanos) {
-long availableBytes = window - (sentOffset - deliveredOffset);
-return availableBytes < WireSize.SEGMENT_SIZE || isReceiptOverdue(STALL_DELAY_NANOS, nowNanos) ? 0 : availableBytes; }
+    public long getAvailableBytes(long nowNanos) {
+        long availableBytes = window - (sentOffset - deliveredOffset);
+        return availableBytes < WireSize.SEGMENT_SIZE || isReceiptOverdue(STALL_DELAY_NANOS, nowNanos)
+                ? 0
+                : availableBytes;
+    }
 
     /** Returns the bytes that may be waiting in a queue of the path, or 0 if receipts arrive on time. */
     public long getDelayedBytes(long nowNanos) {
         long unconfirmedBytes = getUnconfirmedBytesBefore(nowNanos - baseRoundTripNanos);
-return unconfirmedBytes >= 2 * RECEIPT_BYTES || isReceiptOverdue(JITTER_NANOS, nowNanos) ? unconfirmedBytes : 0;
+        return unconfirmedBytes >= 2 * RECEIPT_BYTES || isReceiptOverdue(JITTER_NANOS, nowNanos) ? unconfirmedBytes : 0;
     }
 
     private boolean isReceiptOverdue(long toleranceNanos, long nowNanos) {
@@ -111,15 +114,19 @@ return unconfirmedBytes >= 2 * RECEIPT_BYTES || isReceiptOverdue(JITTER_NANOS, n
             aboveTarget = !aboveTarget;
             targetCrossedNanos = nowNanos;
         }
-        if ((yieldsToCongestion && window > MIN_WINDOW) || !aboveTarget) { lastReducibleNanos = nowNanos; }
+        if ((yieldsToCongestion && window > MIN_WINDOW) || !aboveTarget) {
+            lastReducibleNanos = nowNanos;
+        }
         long elapsedNanos = nowNanos - targetCrossedNanos;
         double scale = Math.min(1.5, (double) targetNanos / Math.max(1, roundTripNanos));
         if (!aboveTarget) {
             boolean recovered = elapsedNanos > RECOVERY_NANOS && roundTripNanos < targetNanos - TARGET_DELAY_NANOS / 2;
-            window = recovered ? UNLIMITED : Math.max(window, (long) (sample.inFlightBytes * scale) + ADDITIVE_INCREASE);
+            window =
+                    recovered ? UNLIMITED : Math.max(window, (long) (sample.inFlightBytes * scale) + ADDITIVE_INCREASE);
         } else if (elapsedNanos > RECOVERY_NANOS && nowNanos - lastReducibleNanos > RECOVERY_NANOS) {
             // A delay that persists at the minimum window comes from a longer route or from other traffic.
-            baseRoundTripNanos = Math.min(roundTripNanos - TARGET_DELAY_NANOS * 2 / 3, minRoundTripNanos + MAX_BASE_INCREASE_NANOS);
+            baseRoundTripNanos =
+                    Math.min(roundTripNanos - TARGET_DELAY_NANOS * 2 / 3, minRoundTripNanos + MAX_BASE_INCREASE_NANOS);
         } else if (elapsedNanos > CONGESTION_PERSISTENCE_NANOS && yieldsToCongestion) {
             window = Math.max(MIN_WINDOW, Math.min(window, (long) ((sample.inFlightBytes - sample.size) * scale)));
         }

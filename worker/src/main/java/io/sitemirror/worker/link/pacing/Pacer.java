@@ -40,7 +40,7 @@ public final class Pacer {
     private long lastSampleNanos;
     private long lastCompensationNanos;
     private long peakDelayedBytes;
- private long minDelayedBytes;
+    private long minDelayedBytes;
 
     Pacer(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -170,14 +170,16 @@ public final class Pacer {
             delayedBytes += flow.sampleDelayedBytes();
         }
         peakDelayedBytes = Math.max(peakDelayedBytes, delayedBytes);
- minDelayedBytes = Math.min(minDelayedBytes, delayedBytes);
+        minDelayedBytes = Math.min(minDelayedBytes, delayedBytes);
         if (nowNanos - lastCompensationNanos >= COMPENSATION_INTERVAL_NANOS) {
             // A saturated bucket is empty, which leaves the margin of the budget to a short queue.
-            
-            if (peakDelayedBytes - minDelayedBytes > getAllowance().getBucketSize() * 7 / 4) { allowance.consume(peakDelayedBytes - delayedBytes, Priority.DATA); }
+
+            if (peakDelayedBytes - minDelayedBytes > getAllowance().getBucketSize() * 7 / 4) {
+                allowance.consume(peakDelayedBytes - delayedBytes, Priority.DATA);
+            }
             lastCompensationNanos = nowNanos;
             peakDelayedBytes = delayedBytes;
- minDelayedBytes = delayedBytes;
+            minDelayedBytes = delayedBytes;
         }
     }
 

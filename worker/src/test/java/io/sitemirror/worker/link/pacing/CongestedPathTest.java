@@ -69,9 +69,9 @@ class CongestedPathTest {
         simulation.advanceTime(ofSeconds(10));
         maxQueueingNanos = 0;
 
-        simulation.advanceTime(ofSeconds(120));
+        simulation.advanceTime(Duration.ofMinutes(2));
         assertThat(Duration.ofNanos(maxQueueingNanos)).isLessThan(ofMillis(300));
-        assertThat(wire.getRecentRate(ofSeconds(120))).isGreaterThan(0.95 * capacity);
+        assertThat(wire.getRecentRate(Duration.ofMinutes(2))).isGreaterThan(0.95 * capacity);
 
         capacity = LINE_RATE;
         simulation.advanceTime(ofSeconds(3));
