@@ -36,7 +36,7 @@ final class CommitConverter {
     }
 
     private boolean tryConvert(PositionState position, PositionState.@Nullable LocalCommit commit) {
-        if (commit == null) {
+        if (commit == null || !position.confirmTopic(offsets)) {
             return false;
         }
         OriginPosition origin = offsets.toOrigin(position.partition, commit.offset(), commit.leaderEpoch());

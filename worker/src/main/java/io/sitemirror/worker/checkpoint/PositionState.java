@@ -1,5 +1,6 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.client.OriginPosition;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +53,10 @@ final class PositionState {
     /** The own commit that a translation replaced while the group's members were presumed dead. */
     long displacedOffset = NO_OFFSET;
 
-    boolean refreshDue;
+    /** If set, the topic may have been recreated before this time, and the catalog must be confirmed before use. */
+@Nullable Long topicCheckNanos;
+
+boolean refreshDue;
     TranslationState translationState = TranslationState.NONE;
 
     /** The site of the current checkpoint, or empty. */
@@ -105,7 +109,13 @@ final class PositionState {
         return Selection.of(getGenerations(), group.owner);
     }
 
-    boolean hasOwnCommit() {
+    /** Returns whether {@code offsets} converts for the current incarnation of the topic. */
+boolean confirmTopic(OffsetTranslator offsets) {
+if (topicCheckNanos != null && offsets.isTopicCurrent(partition, topicCheckNanos)) { topicCheckNanos = null; }
+return topicCheckNanos == null;
+}
+
+boolean hasOwnCommit() {
         return committedOffset != NO_OFFSET && !imported;
     }
 

@@ -96,7 +96,10 @@ final class ShardState {
         markChanged(position);
     }
 
-    void requestEvaluation(PositionState position) {
+    /** Deleting a topic deletes its offsets, so a position without one may belong to a new incarnation. */
+void requestTopicCheck(PositionState position) { position.topicCheckNanos = clock.getNanoTime(); }
+
+void requestEvaluation(PositionState position) {
         positionsToTranslate.add(position);
         if (position.unconvertedCommit != null) {
             positionsToConvert.add(position);
@@ -105,7 +108,10 @@ final class ShardState {
 
     /** Records what the broker holds, without treating it as the application's progress. */
     void setCommittedOffset(PositionState position, long offset, String metadata, boolean imported) {
-        position.committedOffset = offset;
+        if (!imported && (offset == PositionState.NO_OFFSET || position.committedOffset == PositionState.NO_OFFSET)) {
+requestTopicCheck(position);
+}
+position.committedOffset = offset;
         position.metadataHash = metadata.hashCode();
         position.imported = imported;
         if (position.unclamped != null) {
@@ -194,7 +200,8 @@ final class ShardState {
         if (checkpoint.equals(previous)) {
             return;
         }
-        if (previous == null || !previous.generation().equals(checkpoint.generation())) {
+        if (position.committedOffset == PositionState.NO_OFFSET && position.topicCheckNanos == null) { requestTopicCheck(position); }
+if (previous == null || !previous.generation().equals(checkpoint.generation())) {
             // A new generation may be a rewind.
             setUnclamped(position, null);
         }

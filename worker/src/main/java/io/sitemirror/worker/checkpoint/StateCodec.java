@@ -88,10 +88,9 @@ final class StateCodec {
                                 .map(TopicIds::fromProto)
                                 .toList());
                 for (Position stored : block.getPositionsList()) {
-                    tables.restorePosition(
-                            stored,
-                            state.getOrCreatePosition(
-                                    key.getGroup(), new TopicPartition(key.getTopic(), stored.getPartition())));
+                    PositionState position = state.getOrCreatePosition(key.getGroup(), new TopicPartition(key.getTopic(), stored.getPartition()));
+tables.restorePosition(stored, position);
+if (position.committedOffset == PositionState.NO_OFFSET || position.unconvertedCommit != null) { state.requestTopicCheck(position); }
                 }
             }
         }

@@ -180,7 +180,7 @@ final class TranslationPlanner {
     }
 
     private @Nullable Write translatePosition(PositionState position, Selection selection) {
-        Write write = findLowestTranslation(position, selection);
+        Write write = position.confirmTopic(offsets) ? findLowestTranslation(position, selection) : null;
         if (write == null) {
             summary.setState(
                     position,

@@ -203,7 +203,22 @@ class PositionMirrorTest {
     }
 
     @Test
-    void refreshesTranslationsWithinTheRetention() {
+void positionWithoutAnOffsetWaitsUntilItsTopicIsConfirmed() {
+east.setCatalogCurrent(false);
+east.commitPosition("other", ORIGIN, 30);
+removeAndWait(east);
+assertPositions(100, -1, 100);
+assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(-1);
+
+east.setCatalogCurrent(true);
+mesh.advanceSeconds(2);
+
+assertPositions(100, 100, 100);
+assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(30);
+}
+
+@Test
+void refreshesTranslationsWithinTheRetention() {
         List<Long> refreshedOffsets = new ArrayList<>();
         east.coordinator.listener = (commit, recordOffset, replacesOffset) -> refreshedOffsets.add(commit.offset());
         east.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(1)));

@@ -50,7 +50,10 @@ class PositionSimulationTest {
         }
 
         @Override
-        public void setChangeListener(Consumer<TopicPartition> listener) {
+public boolean isTopicCurrent(TopicPartition partition, long nanoTime) { return delegate.isTopicCurrent(partition, nanoTime); }
+
+@Override
+public void setChangeListener(Consumer<TopicPartition> listener) {
             delegate.setChangeListener(listener);
         }
     }

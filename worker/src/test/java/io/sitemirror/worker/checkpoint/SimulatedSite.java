@@ -92,7 +92,10 @@ final class SimulatedSite {
         }
 
         @Override
-        public void setChangeListener(Consumer<TopicPartition> listener) {
+public boolean isTopicCurrent(TopicPartition partition, long nanoTime) { return catalogCurrent; }
+
+@Override
+public void setChangeListener(Consumer<TopicPartition> listener) {
             changeListener = listener;
         }
     }
@@ -110,6 +113,7 @@ final class SimulatedSite {
     private final SimulatedMesh mesh;
     private final Duration clockSkew;
     private final int shardCount;
+private boolean catalogCurrent = true;
 
     SimulatedSite(SimulatedMesh mesh, String name) {
         this.mesh = mesh;
@@ -157,7 +161,12 @@ final class SimulatedSite {
         }
     }
 
-    void commitPosition(String group, String origin, long originOffset) {
+    void setCatalogCurrent(boolean current) {
+catalogCurrent = current;
+workers.forEach(worker -> endOffsets.keySet().forEach(origin -> worker.changeListener.accept(getPartition(origin))));
+}
+
+void commitPosition(String group, String origin, long originOffset) {
         coordinator.commitOffset(
                 group,
                 getPartition(origin),
