@@ -43,3 +43,8 @@ transaction cycle, about 300 ms, to the age.
 - **The simulation's first freshness check was wrong** (seed 15): it expected a translation under members that had
   joined but not committed, where the rule is that they keep their offsets. That case is excluded from the freshness
   check and covered by the invariant that no translation replaces an active group's offset.
+- **The simulation assumed a causal order that it had not established** (seed 9026): a consumer's progress happened to
+  equal the translated offset, so it started no generation, and its next move was concurrent. The sites kept their own
+  offsets, as the rule says. The step that precedes a single move now always changes the offset.
+- **A commit names no topic ID.** Just after a topic was recreated, a new group's commit was converted with the old ID.
+  A position that has or had no offset now waits for fresh topic metadata.

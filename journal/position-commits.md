@@ -1,0 +1,42 @@
+# Committing translations: TxnOffsetCommit against plain commits
+
+## Problem
+
+Each site commits about 2,700 groups per second for other sites. A translation must not replace a local commit, be
+exported as if it were one, or come from a worker that has lost its shard.
+
+## Options
+
+| | `OffsetCommit` | `TxnOffsetCommit` |
+|---|---|---|
+| Group has members on other topics | `UNKNOWN_MEMBER_ID` | Accepted |
+| Told apart from the application's commits | Only by overwriting its metadata | By producer ID |
+| Paused worker resumes | Overwrites newer offsets | Fenced by epoch |
+| Local commit arrives first | Overwritten | Transaction aborts |
+| Atomic with the stored state | No | Yes |
+
+Broker CPU per group of 10 partitions, from one embedded 4.4.0 broker and 4,000 groups per run. The variants alternated;
+these are the three rounds after two warm-up rounds. The machine was heavily oversubscribed, so only ratios matter.
+
+| Variant | µs per group |
+|---|---|
+| Plain commits | 119, 102, 93 |
+| Transactions of 500 groups | 139, 144, 200 |
+| Transactions of 16 groups | 368, 365, 399 |
+
+Transactions were chosen for correctness. At the `bixby` load, 50 shards with a 300 ms cycle have about 16 groups each,
+so they cost three to four times what plain commits would, before the state records. The fixed part is about 3.5 ms per
+transaction. A longer gap between transactions would trade age for broker CPU; that was not tried.
+
+## Failures
+
+- **Pipelining a transaction's commits failed every time.** Until the partition has a record of the transaction, the
+  broker verifies each request with the transaction coordinator, and a second request fails the pending one with
+  `COORDINATOR_LOAD_IN_PROGRESS`. The tests had one group per transaction; the demo found it. The first request now goes
+  alone, and the simulated coordinator enforces that.
+- **A delayed `EndTxn` can end the next transaction**, because these request versions keep the epoch. Simulation seed 280
+  stalled a shard for 12 s. A marker that arrives before the decision now reloads the shard at once. What remains: if a
+  timed-out `EndTxn` arrives just between a translation and its abort, the translation replaces a local commit with a
+  position that the group committed at another site.
+- Any request with an unknown outcome discards the shard's memory and takes a new epoch. Recovery is then the same code
+  as a takeover.
