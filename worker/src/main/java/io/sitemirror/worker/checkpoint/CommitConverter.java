@@ -29,8 +29,8 @@ final class CommitConverter {
         }
         for (GroupState group : ShardState.drainQueue(state.groupsToSeed)) {
             // A group that never commits chooses its start at every restart, and does so at another site too.
-            if (group.included && !group.getSubscribedTopics().isEmpty() && group.hasCommit()) {
-                group.getSubscribedTopics().forEach(topic -> seedTopic(group, topic));
+            if (group.included && !group.getTopicsToSeed().isEmpty() && group.hasCommit()) {
+                group.getTopicsToSeed().forEach(topic -> seedTopic(group, topic));
             }
         }
     }

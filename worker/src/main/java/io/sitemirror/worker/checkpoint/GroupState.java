@@ -22,6 +22,9 @@ final class GroupState {
     /** When a local checkpoint last changed, or the group was loaded. */
     long exportNanos;
 
+    /** The topics of the last subscription that had members. It is not stored once the group is empty. */
+    private Set<String> lastSubscribedTopics = Set.of();
+
     boolean included;
 
     @Nullable
@@ -57,8 +60,13 @@ final class GroupState {
                             .flatMap(part -> part.topics().stream())
                             .collect(Collectors.toCollection(TreeSet::new))
                     : Set.of();
+            lastSubscribedTopics = subscribedTopics.isEmpty() ? lastSubscribedTopics : subscribedTopics;
         }
         return subscribedTopics;
+    }
+
+    Set<String> getTopicsToSeed() {
+        return getSubscribedTopics().isEmpty() ? lastSubscribedTopics : getSubscribedTopics();
     }
 
     boolean isShareGroup() {

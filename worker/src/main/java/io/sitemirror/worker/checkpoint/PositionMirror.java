@@ -38,6 +38,9 @@ final class PositionMirror {
         long translatedNanos;
         boolean initialImportComplete;
 
+        /** When all shards had first evaluated the full state. Positions that wait from later on do not delay readiness. */
+        long snapshotNanos = Long.MAX_VALUE;
+
         Source(SiteImporter importer, long startNanos) {
             this.importer = importer;
             translatedNanos = startNanos;
@@ -188,13 +191,17 @@ final class PositionMirror {
             clampedCount += figures.clampedCount;
             Long shardNanos = shard.getTranslatedNanos(name);
             translatedNanos = Math.min(translatedNanos, shardNanos == null ? source.translatedNanos : shardNanos);
-            complete &= shardNanos != null
-                    && (figures.pendingSinceNanos.isEmpty() || nowNanos - shardNanos > MAX_READINESS_DELAY_NANOS);
+            complete &= shardNanos != null;
         }
         source.translatedNanos = translatedNanos;
         if (complete && !source.initialImportComplete) {
             // After a short outage, the consumers that committed before it may have moved away.
-            source.initialImportComplete = shards.stream().noneMatch(shard -> shard.isImportDeferred(startTimeMs));
+            boolean deferred = shards.stream().anyMatch(shard -> shard.isImportDeferred(startTimeMs));
+            source.snapshotNanos = Math.min(source.snapshotNanos, nowNanos);
+            boolean pending = shards.stream()
+                    .anyMatch(shard -> shard.summary.getFigures(name).getOldestPendingNanos() <= source.snapshotNanos);
+            source.initialImportComplete =
+                    !(deferred || pending) || nowNanos - source.snapshotNanos > MAX_READINESS_DELAY_NANOS;
         }
         return new CheckpointStatus(
                 name,

@@ -9,7 +9,6 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -125,12 +124,9 @@ final class PositionShard {
     @Nullable
     Long getTranslatedNanos(String source) {
         Long translatedNanos = importProgress.getTranslatedNanos(source);
-        Iterator<Long> pendingSinceNanos =
-                summary.getFigures(source).pendingSinceNanos.values().iterator();
-        if (translatedNanos == null || !pendingSinceNanos.hasNext()) {
-            return translatedNanos;
-        }
-        return Math.min(translatedNanos, pendingSinceNanos.next());
+        return translatedNanos == null
+                ? null
+                : Math.min(translatedNanos, summary.getFigures(source).getOldestPendingNanos());
     }
 
     /** Returns whether a local commit made before {@code timeMs} is still to be replaced by a translation. */

@@ -1,7 +1,7 @@
 package io.sitemirror.worker.checkpoint;
 
-import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
@@ -54,9 +54,10 @@ final class PositionState {
     long displacedOffset = NO_OFFSET;
 
     /** If set, the topic may have been recreated before this time, and the catalog must be confirmed before use. */
-@Nullable Long topicCheckNanos;
+    @Nullable
+    Long topicCheckNanos;
 
-boolean refreshDue;
+    boolean refreshDue;
     TranslationState translationState = TranslationState.NONE;
 
     /** The site of the current checkpoint, or empty. */
@@ -110,12 +111,14 @@ boolean refreshDue;
     }
 
     /** Returns whether {@code offsets} converts for the current incarnation of the topic. */
-boolean confirmTopic(OffsetTranslator offsets) {
-if (topicCheckNanos != null && offsets.isTopicCurrent(partition, topicCheckNanos)) { topicCheckNanos = null; }
-return topicCheckNanos == null;
-}
+    boolean confirmTopic(OffsetTranslator offsets) {
+        if (topicCheckNanos != null && offsets.isTopicCurrent(partition, topicCheckNanos)) {
+            topicCheckNanos = null;
+        }
+        return topicCheckNanos == null;
+    }
 
-boolean hasOwnCommit() {
+    boolean hasOwnCommit() {
         return committedOffset != NO_OFFSET && !imported;
     }
 

@@ -97,9 +97,11 @@ final class ShardState {
     }
 
     /** Deleting a topic deletes its offsets, so a position without one may belong to a new incarnation. */
-void requestTopicCheck(PositionState position) { position.topicCheckNanos = clock.getNanoTime(); }
+    void requestTopicCheck(PositionState position) {
+        position.topicCheckNanos = clock.getNanoTime();
+    }
 
-void requestEvaluation(PositionState position) {
+    void requestEvaluation(PositionState position) {
         positionsToTranslate.add(position);
         if (position.unconvertedCommit != null) {
             positionsToConvert.add(position);
@@ -109,9 +111,9 @@ void requestEvaluation(PositionState position) {
     /** Records what the broker holds, without treating it as the application's progress. */
     void setCommittedOffset(PositionState position, long offset, String metadata, boolean imported) {
         if (!imported && (offset == PositionState.NO_OFFSET || position.committedOffset == PositionState.NO_OFFSET)) {
-requestTopicCheck(position);
-}
-position.committedOffset = offset;
+            requestTopicCheck(position);
+        }
+        position.committedOffset = offset;
         position.metadataHash = metadata.hashCode();
         position.imported = imported;
         if (position.unclamped != null) {
@@ -200,8 +202,10 @@ position.committedOffset = offset;
         if (checkpoint.equals(previous)) {
             return;
         }
-        if (position.committedOffset == PositionState.NO_OFFSET && position.topicCheckNanos == null) { requestTopicCheck(position); }
-if (previous == null || !previous.generation().equals(checkpoint.generation())) {
+        if (position.committedOffset == PositionState.NO_OFFSET && position.topicCheckNanos == null) {
+            requestTopicCheck(position);
+        }
+        if (previous == null || !previous.generation().equals(checkpoint.generation())) {
             // A new generation may be a rewind.
             setUnclamped(position, null);
         }

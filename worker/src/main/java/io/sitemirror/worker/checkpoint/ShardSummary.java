@@ -24,6 +24,12 @@ final class ShardSummary {
         final Map<PositionState, Long> pendingSinceNanos = new LinkedHashMap<>();
 
         long clampedCount;
+
+        long getOldestPendingNanos() {
+            return pendingSinceNanos.isEmpty()
+                    ? Long.MAX_VALUE
+                    : pendingSinceNanos.values().iterator().next();
+        }
     }
 
     private final Map<String, SourceFigures> sources = new HashMap<>();

@@ -88,9 +88,12 @@ final class StateCodec {
                                 .map(TopicIds::fromProto)
                                 .toList());
                 for (Position stored : block.getPositionsList()) {
-                    PositionState position = state.getOrCreatePosition(key.getGroup(), new TopicPartition(key.getTopic(), stored.getPartition()));
-tables.restorePosition(stored, position);
-if (position.committedOffset == PositionState.NO_OFFSET || position.unconvertedCommit != null) { state.requestTopicCheck(position); }
+                    PositionState position = state.getOrCreatePosition(
+                            key.getGroup(), new TopicPartition(key.getTopic(), stored.getPartition()));
+                    tables.restorePosition(stored, position);
+                    if (position.committedOffset == PositionState.NO_OFFSET || position.unconvertedCommit != null) {
+                        state.requestTopicCheck(position);
+                    }
                 }
             }
         }

@@ -29,9 +29,7 @@ public interface OffsetTranslator {
      * scheduler's clock. If not, the change listener is called once they may. A commit does not name its topic's ID, so
      * callers wait for this after the two signs of a recreation: a deleted offset, and a group's first commit.
      */
-    default boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
-        return true;
-    }
+    boolean isTopicCurrent(TopicPartition partition, long nanoTime);
 
     /**
      * Sets the listener that is called when a null or clamped result for a partition may have changed, or when earlier

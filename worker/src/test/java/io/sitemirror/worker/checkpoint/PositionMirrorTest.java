@@ -203,22 +203,22 @@ class PositionMirrorTest {
     }
 
     @Test
-void positionWithoutAnOffsetWaitsUntilItsTopicIsConfirmed() {
-east.setCatalogCurrent(false);
-east.commitPosition("other", ORIGIN, 30);
-removeAndWait(east);
-assertPositions(100, -1, 100);
-assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(-1);
+    void positionWithoutAnOffsetWaitsUntilItsTopicIsConfirmed() {
+        east.setCatalogCurrent(false);
+        east.commitPosition("other", ORIGIN, 30);
+        removeAndWait(east);
+        assertPositions(100, -1, 100);
+        assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(-1);
 
-east.setCatalogCurrent(true);
-mesh.advanceSeconds(2);
+        east.setCatalogCurrent(true);
+        mesh.advanceSeconds(2);
 
-assertPositions(100, 100, 100);
-assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(30);
-}
+        assertPositions(100, 100, 100);
+        assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(30);
+    }
 
-@Test
-void refreshesTranslationsWithinTheRetention() {
+    @Test
+    void refreshesTranslationsWithinTheRetention() {
         List<Long> refreshedOffsets = new ArrayList<>();
         east.coordinator.listener = (commit, recordOffset, replacesOffset) -> refreshedOffsets.add(commit.offset());
         east.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(1)));
@@ -251,6 +251,7 @@ void refreshesTranslationsWithinTheRetention() {
     void seedsSubscribedPartitionsWithoutACommitAtTheLogStart() {
         harbor.startOffset = 20;
         north.joinGroup(GROUP, List.of(ORIGIN, "east"));
+        north.leaveGroup(GROUP);
         mesh.advanceSeconds(2);
 
         assertThat(mesh.sites).map(site -> site.fetchPosition(GROUP, "east")).containsExactly(-1L, 0L, 20L);

@@ -50,10 +50,12 @@ class PositionSimulationTest {
         }
 
         @Override
-public boolean isTopicCurrent(TopicPartition partition, long nanoTime) { return delegate.isTopicCurrent(partition, nanoTime); }
+        public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
+            return delegate.isTopicCurrent(partition, nanoTime);
+        }
 
-@Override
-public void setChangeListener(Consumer<TopicPartition> listener) {
+        @Override
+        public void setChangeListener(Consumer<TopicPartition> listener) {
             delegate.setChangeListener(listener);
         }
     }

@@ -61,8 +61,9 @@ final class SimulatedConsumer {
         positions.replaceAll((origin, position) ->
                 Math.min(site.getEndOffset(origin), position + Math.max(minCount, mesh.random.nextInt(30) - 10)));
         // Progress that merely reaches the site's translated offset would not start a generation.
-positions.replaceAll((origin, position) -> position == site.fetchPosition(group, origin) ? position + minCount : position);
-positions.forEach(this::commitPosition);
+        positions.replaceAll(
+                (origin, position) -> position == site.fetchPosition(group, origin) ? position + minCount : position);
+        positions.forEach(this::commitPosition);
     }
 
     void rewindPositions() {

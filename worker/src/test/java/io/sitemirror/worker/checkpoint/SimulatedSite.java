@@ -92,10 +92,12 @@ final class SimulatedSite {
         }
 
         @Override
-public boolean isTopicCurrent(TopicPartition partition, long nanoTime) { return catalogCurrent; }
+        public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
+            return catalogCurrent;
+        }
 
-@Override
-public void setChangeListener(Consumer<TopicPartition> listener) {
+        @Override
+        public void setChangeListener(Consumer<TopicPartition> listener) {
             changeListener = listener;
         }
     }
@@ -113,7 +115,7 @@ public void setChangeListener(Consumer<TopicPartition> listener) {
     private final SimulatedMesh mesh;
     private final Duration clockSkew;
     private final int shardCount;
-private boolean catalogCurrent = true;
+    private boolean catalogCurrent = true;
 
     SimulatedSite(SimulatedMesh mesh, String name) {
         this.mesh = mesh;
@@ -162,11 +164,12 @@ private boolean catalogCurrent = true;
     }
 
     void setCatalogCurrent(boolean current) {
-catalogCurrent = current;
-workers.forEach(worker -> endOffsets.keySet().forEach(origin -> worker.changeListener.accept(getPartition(origin))));
-}
+        catalogCurrent = current;
+        workers.forEach(
+                worker -> endOffsets.keySet().forEach(origin -> worker.changeListener.accept(getPartition(origin))));
+    }
 
-void commitPosition(String group, String origin, long originOffset) {
+    void commitPosition(String group, String origin, long originOffset) {
         coordinator.commitOffset(
                 group,
                 getPartition(origin),
