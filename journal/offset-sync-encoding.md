@@ -34,6 +34,9 @@ three new stores in the warm JVM, so a cold process takes longer.
 | 6,000 | Every record | 0.64 MB/s | 0.037 | 0.075 | 30 MB | 1.78, 0.89, 1.34 s |
 | 60,000 | None | 5.16 MB/s | 0.067 | 0.213 | 173 MB | 4.05, 3.25, 2.07 s |
 
+These runs wrote with `KafkaProducer`. It was replaced afterwards by the sink's produce client, without measuring again:
+its metadata requests let brokers auto-create a deleted sync topic with one partition, which would block every takeover.
+
 ## Validation against the log
 
 Comparing the last mapped record's header is not enough. With the old log `r0 r1 r2 M r3` and the rewritten log

@@ -5,6 +5,7 @@ import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.MetadataLeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -33,8 +34,8 @@ public final class OffsetSyncs implements AutoCloseable {
             ProblemRegistry problems) {
         this.catalog = catalog;
         this.problems = problems;
-        topic = new BrokerSyncTopic(clients, internalTopics);
         eventLoop = clients.startEventLoop("offset-syncs");
+        topic = new BrokerSyncTopic(eventLoop, new BrokerProduceClient(eventLoop), internalTopics);
         store = new SyncStore(eventLoop, new BrokerLogReader(eventLoop, FETCH_INTERVAL), topic, catalog, problems);
     }
 
@@ -67,7 +68,7 @@ public final class OffsetSyncs implements AutoCloseable {
     /** Writes the syncs of the recorders that were closed before, and stops. */
     @Override
     public void close() {
+        topic.flush();
         eventLoop.close();
-        topic.close();
     }
 }

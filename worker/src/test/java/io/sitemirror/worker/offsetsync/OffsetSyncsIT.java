@@ -23,7 +23,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -107,6 +109,36 @@ class OffsetSyncsIT {
         awaitResult(
                 () -> translator.toLocal(partition, createPosition(RECORD_COUNT + 1)),
                 new LocalPosition(RECORD_COUNT, Kind.DIVERGED));
+    }
+
+    @Test
+    void recreatesAndRefillsADeletedSyncTopic() throws Exception {
+        appendRecords(copy.topicPartition());
+        eventLoop.execute(
+                () -> syncs.createRecorder(eventLoop, reader).open(copy, RECORD_COUNT - 1, 0, recorder -> {}));
+        OffsetTranslator translator = syncs.createTranslator(eventLoop, reader);
+        awaitResult(() -> translator.toOrigin(copy.topicPartition(), 1, 0), createPosition(1));
+        Uuid deletedId = describeSyncTopic().topicId();
+
+        admin.deleteTopics(List.of(SyncTopic.NAME)).all().get();
+
+        TopicPartition snapshots = new TopicPartition(SyncTopic.NAME, SyncTopic.SNAPSHOT_PARTITION);
+        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+            assertThat(describeSyncTopic().topicId()).isNotEqualTo(deletedId);
+            assertThat(describeSyncTopic().partitions()).hasSize(SyncTopic.PARTITION_COUNT);
+            assertThat(admin.listOffsets(Map.of(snapshots, OffsetSpec.latest()))
+                            .partitionResult(snapshots)
+                            .get()
+                            .offset())
+                    .isPositive();
+        });
+    }
+
+    private TopicDescription describeSyncTopic() throws Exception {
+        return admin.describeTopics(List.of(SyncTopic.NAME))
+                .allTopicNames()
+                .get()
+                .get(SyncTopic.NAME);
     }
 
     private void startSyncs() {
