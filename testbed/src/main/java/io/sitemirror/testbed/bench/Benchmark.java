@@ -22,7 +22,7 @@ abstract class Benchmark implements Callable<Integer> {
     /** One period of the load's bursts and two commit intervals: the shortest interval with the mean load. */
     static final Duration LOAD_PERIOD = Duration.ofSeconds(10);
 
-    private static final Duration EXTERNAL_OUTAGE_TIMEOUT = Duration.ofHours(2);
+    static final Duration EXTERNAL_OUTAGE_TIMEOUT = Duration.ofHours(2);
 
     @Mixin
     ExperimentOptions options = new ExperimentOptions();

@@ -4,6 +4,7 @@ import io.sitemirror.testbed.bench.HarborLink.Direction;
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.load.PayloadEntropy;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,14 @@ final class RecoveryBenchmark extends Benchmark {
     @Nullable
     Path plotFile;
 
+    @Option(
+            names = "--north-outage",
+            paramLabel = "URL",
+            description =
+                    "With --sites: after the recovery, move North's groups away during an outage of North, and back once the worker at URL is ready.")
+    @Nullable
+    URI northWorkerUri;
+
     /** Returns the shortest possible recovery, or NaN if the compressed live rate alone fills the budget. */
     static double computeLimitSeconds(
             double outageSeconds, double liveRate, double compressionRatio, double budgetRate) {
@@ -40,6 +49,10 @@ final class RecoveryBenchmark extends Benchmark {
     @Override
     void prepareOptions() {
         requireOutageSource();
+        if (northWorkerUri != null && (sites.isEmpty() || !"http".equals(northWorkerUri.getScheme()))) {
+            throw new IllegalArgumentException(
+                    "--north-outage needs --sites and a URL of the form http://HOST:PORT, but is " + northWorkerUri);
+        }
         if (plotFile != null && !Files.isDirectory(plotFile.toAbsolutePath().resolveSibling(""))) {
             throw new IllegalArgumentException("The directory of --plot " + plotFile + " does not exist");
         }
@@ -84,6 +97,10 @@ final class RecoveryBenchmark extends Benchmark {
             experiment.runFor(Duration.ofMillis(PLOT_MARGIN_MS));
             Files.writeString(
                     plotFile, new RecoveryPlot(experiment, outage, outage.beginMs() - PLOT_MARGIN_MS).renderSvg());
+        }
+        if (northWorkerUri != null) {
+            experiment.printStep("All copies are current " + recoverySeconds + " s after the link returned");
+            NorthOutage.runOnSites(experiment, northWorkerUri, report);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.sitemirror.testbed.bench;
 import io.sitemirror.testbed.checker.HistoryChecker;
 import io.sitemirror.testbed.checker.OutageLog.Kind;
 import io.sitemirror.testbed.launcher.Testbed;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -50,12 +51,15 @@ public final class SiteFaults {
 
     /** Waits until the site's {@code /ready} endpoint reports that it has imported all positions. */
     public void waitUntilReady(String site) throws InterruptedException {
+        waitUntilReady(experiment, testbed.getWorkerHttpUri(site, 0));
+    }
+
+    static void waitUntilReady(Experiment experiment, URI workerUri) throws InterruptedException {
         HttpClient client = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .build();
-        HttpRequest request = HttpRequest.newBuilder(
-                        testbed.getWorkerHttpUri(site, 0).resolve("/ready"))
+        HttpRequest request = HttpRequest.newBuilder(workerUri.resolve("/ready"))
                 .timeout(HTTP_TIMEOUT)
                 .build();
         experiment.waitUntil(

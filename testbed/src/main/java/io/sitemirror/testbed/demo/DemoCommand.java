@@ -1,19 +1,17 @@
 package io.sitemirror.testbed.demo;
 
-import static io.sitemirror.testbed.launcher.Testbed.EAST;
 import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
-import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.bench.ExperimentOptions;
 import io.sitemirror.testbed.bench.Measurement;
+import io.sitemirror.testbed.bench.NorthOutage;
 import io.sitemirror.testbed.bench.Report;
 import io.sitemirror.testbed.bench.SiteFaults;
 import io.sitemirror.testbed.checker.MeasurementWindow;
 import io.sitemirror.testbed.launcher.JvmProfile;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -70,7 +68,7 @@ public final class DemoCommand implements Callable<Integer> {
         Measurement measurement = new Measurement(experiment);
         SiteFaults faults = new SiteFaults(experiment);
         runLinkOutage(experiment, faults, report);
-        runSiteOutage(experiment, faults, report);
+        NorthOutage.runOnTestbed(experiment, stepInterval, report);
         measurement.stop();
         measurement.reportLoad(report);
     }
@@ -95,26 +93,6 @@ public final class DemoCommand implements Callable<Integer> {
                 "All copies are current %.1f s after the link returned; restarting the worker",
                 recoverySeconds));
         experiment.getTestbed().startWorker(HARBOR, 0);
-        experiment.runFor(stepInterval);
-    }
-
-    private void runSiteOutage(Experiment experiment, SiteFaults faults, Report report) throws InterruptedException {
-        experiment.printStep("Killing all of North");
-        faults.stopSite(NORTH);
-        experiment.printStep("Moving North's consumers to East and Harbor by changing their bootstrap address");
-        report.putMove("failover", experiment.moveGroups(NORTH, List.of(EAST, HARBOR)));
-        experiment.runFor(stepInterval);
-        experiment.printStep("Restarting North");
-        faults.startSite(NORTH);
-        if (experiment.getTestbed().getOptions().replicator().isMirrorMaker()) {
-            // MirrorMaker 2 has no readiness endpoint.
-            experiment.waitUntilCopiesAreCurrent();
-        } else {
-            faults.waitUntilReady(NORTH);
-        }
-        experiment.printStep("North is ready; moving its consumers back");
-        report.putMove("failback", experiment.moveGroups(NORTH, List.of(NORTH)));
-        experiment.waitUntilCopiesAreCurrent();
         experiment.runFor(stepInterval);
     }
 }

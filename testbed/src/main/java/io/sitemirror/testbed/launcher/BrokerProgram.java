@@ -2,6 +2,7 @@ package io.sitemirror.testbed.launcher;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,6 +14,26 @@ import org.apache.kafka.common.Uuid;
 record BrokerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory directory) implements NodeProgram {
     @Override
     public JavaCommand prepareCommand(Node node) {
+        List<Node> controllers = listControllers(node.site());
+        Map<String, Object> properties = new HashMap<>();
+        properties.put("process.roles", controllers.contains(node) ? "broker,controller" : "broker");
+        properties.put(
+                "controller.quorum.voters",
+                controllers.stream()
+                        .map(controller ->
+                                controller.index() + "@" + PortLayout.formatAddress(ports.getPeerPort(controller)))
+                        .collect(Collectors.joining(",")));
+        putListeners(properties, node, controllers.contains(node));
+        return prepareServer(options, directory, node, options.directory() + "/" + node.site(), properties);
+    }
+
+    /** Prepares a server whose roles, quorum and listeners are in {@code topology}; its cluster ID is a hash of {@code clusterName}. */
+    static JavaCommand prepareServer(
+            TestbedOptions options,
+            TestbedDirectory directory,
+            Node node,
+            String clusterName,
+            Map<String, ?> topology) {
         Map<String, Object> properties = Resources.readProperties(
                 "broker",
                 Map.of(
@@ -23,20 +44,11 @@ record BrokerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
         if (options.jvmProfile() == JvmProfile.SMALL) {
             properties.putAll(Resources.readProperties("broker-small", Map.of()));
         }
-        List<Node> controllers = listControllers(node.site());
         properties.put("node.id", node.index());
         properties.put("log.dirs", directory.getDataDirectory(node).getFileName());
-        properties.put("process.roles", controllers.contains(node) ? "broker,controller" : "broker");
-        properties.put(
-                "controller.quorum.voters",
-                controllers.stream()
-                        .map(controller ->
-                                controller.index() + "@" + PortLayout.formatAddress(ports.getPeerPort(controller)))
-                        .collect(Collectors.joining(",")));
-        putListeners(properties, node, controllers.contains(node));
+        properties.putAll(topology);
         properties.putAll(options.brokerProperties());
-        UUID siteId =
-                UUID.nameUUIDFromBytes((options.directory() + "/" + node.site()).getBytes(StandardCharsets.UTF_8));
+        UUID siteId = UUID.nameUUIDFromBytes(clusterName.getBytes(StandardCharsets.UTF_8));
         Uuid clusterId = new Uuid(siteId.getMostSignificantBits(), siteId.getLeastSignificantBits());
         return JavaCommand.forKafka(
                 options.jvmProfile(),

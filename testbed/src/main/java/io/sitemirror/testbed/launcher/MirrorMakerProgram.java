@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -14,8 +16,22 @@ import java.util.stream.Stream;
  * <p>Workers run in dedicated mode and copy records. That mode has one {@code tasks.max} for both connectors, so the
  * checkpoint connectors run in a standalone Connect process, always at the target.
  */
-record MirrorMakerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory directory) implements NodeProgram {
+record MirrorMakerProgram(
+        TestbedOptions options,
+        TestbedDirectory directory,
+        BinaryOperator<String> bootstrapServers,
+        Function<Node, String> httpAddresses)
+        implements NodeProgram {
     private static final String VERSION = "4.3.2";
+
+    /** Runs on loopback, where {@code bootstrapServers} depends on both the brokers' site and the client's. */
+    MirrorMakerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory directory) {
+        this(
+                options,
+                directory,
+                new BrokerProgram(options, ports, directory)::getBootstrapServers,
+                node -> PortLayout.formatAddress(ports.getMainPort(node)));
+    }
 
     @Override
     public JavaCommand prepareCommand(Node node) {
@@ -85,18 +101,17 @@ record MirrorMakerProgram(TestbedOptions options, PortLayout ports, TestbedDirec
     }
 
     private Map<String, ?> getVariables(Node node, String source, String target) {
-        BrokerProgram brokers = new BrokerProgram(options, ports, directory);
         return Map.of(
                 "SOURCE",
                 source,
                 "TARGET",
                 target,
                 "SOURCE_SERVERS",
-                brokers.getBootstrapServers(source, node.site()),
+                bootstrapServers.apply(source, node.site()),
                 "TARGET_SERVERS",
-                brokers.getBootstrapServers(target, node.site()),
+                bootstrapServers.apply(target, node.site()),
                 "HTTP_ADDRESS",
-                PortLayout.formatAddress(ports.getMainPort(node)),
+                httpAddresses.apply(node),
                 "REPLICATION_FACTOR",
                 options.getReplicationFactor(),
                 "EXCLUDED_TOPICS",

@@ -16,7 +16,7 @@ record Node(Role role, String site, int index) {
             case BROKER -> options.brokerCount();
             case WORKER -> options.workerCount();
             case CHECKPOINT_WORKER -> options.replicator().isMirrorMaker() && options.checkpointTaskCount() > 0 ? 1 : 0;
-            case SHAPER -> 0;
+            case CONTROLLER, SHAPER -> 0;
         };
         return IntStream.range(0, nodeCount)
                 .mapToObj(index -> new Node(role, site, index))

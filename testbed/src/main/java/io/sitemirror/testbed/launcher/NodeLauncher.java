@@ -100,7 +100,7 @@ final class NodeLauncher implements AutoCloseable {
     private NodeProgram getProgram(Node node) {
         return switch (node.role()) {
             case SHAPER -> new ShaperProgram(options, ports, directory);
-            case BROKER -> new BrokerProgram(options, ports, directory);
+            case BROKER, CONTROLLER -> new BrokerProgram(options, ports, directory);
             case WORKER, CHECKPOINT_WORKER ->
                 options.replicator().isMirrorMaker()
                         ? new MirrorMakerProgram(options, ports, directory)

@@ -23,7 +23,7 @@ record PortLayout(TestbedOptions options, int basePort) {
         int siteBasePort = basePort + SHARED_PORT_COUNT + Testbed.SITES.indexOf(node.site()) * getPortsPerSite();
         return switch (node.role()) {
             case SHAPER -> basePort + 1;
-            case BROKER -> siteBasePort + node.index() * getPortsPerBroker();
+            case BROKER, CONTROLLER -> siteBasePort + node.index() * getPortsPerBroker();
             case WORKER -> siteBasePort + options.brokerCount() * getPortsPerBroker() + node.index() * PORTS_PER_WORKER;
             case CHECKPOINT_WORKER -> siteBasePort + getPortsPerSite() - 1;
         };

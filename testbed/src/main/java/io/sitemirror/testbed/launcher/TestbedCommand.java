@@ -20,12 +20,12 @@ import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 
-/** The {@code testbed} command. Every subcommand except {@code up} attaches to the testbed in {@code --dir}. */
+/** The {@code testbed} command. Every subcommand in this class attaches to the testbed in {@code --dir}. */
 @Command(
         name = "testbed",
         description = "Run three local Kafka sites and inject faults.",
         synopsisSubcommandLabel = "SUBCOMMAND",
-        subcommands = UpCommand.class)
+        subcommands = {UpCommand.class, ConfigureHostsCommand.class, StartHostCommand.class})
 public final class TestbedCommand {
     @Spec
     private CommandSpec spec;

@@ -118,7 +118,7 @@ final class UpCommand implements Runnable {
                         .strip());
     }
 
-    private static String readWorkerYaml(Path file) {
+    static String readWorkerYaml(Path file) {
         try {
             return Files.readString(file);
         } catch (IOException e) {

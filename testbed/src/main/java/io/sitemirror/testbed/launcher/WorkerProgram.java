@@ -3,6 +3,7 @@ package io.sitemirror.testbed.launcher;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.sitemirror.worker.config.BitRate;
@@ -68,9 +69,7 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
 
     /** Writes the configuration file and the certificates that all workers share. */
     void writeSharedFiles() {
-        YAMLMapper yaml = new YAMLMapper();
-        ObjectNode config = yaml.createObjectNode();
-        ObjectNode sites = config.putObject("sites");
+        ObjectNode sites = JsonNodeFactory.instance.objectNode();
         for (String site : Testbed.SITES) {
             sites.putObject(site)
                     .put(
@@ -90,6 +89,13 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
                 }
             }
         }
+        writeSharedFiles(options, directory, sites);
+    }
+
+    /** Writes the certificates and a configuration file whose {@code sites} section is given. */
+    static void writeSharedFiles(TestbedOptions options, TestbedDirectory directory, ObjectNode sites) {
+        YAMLMapper yaml = new YAMLMapper();
+        ObjectNode config = yaml.createObjectNode().set("sites", sites);
         if (options.budgetBitsPerSecond() > 0) {
             config.putObject("links")
                     .putObject("harbor-uplink")
