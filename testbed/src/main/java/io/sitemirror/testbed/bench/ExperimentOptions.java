@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +32,7 @@ public final class ExperimentOptions {
             names = "--budget",
             paramLabel = "RATE",
             description =
-                    "Budget of Harbor's link; for MirrorMaker 2, its capacity. Default: 400Mbit, which demo scales with the load.")
+                    "Budget of Harbor's link; for MirrorMaker 2, its capacity. Default: 400Mbit, which demo and chaos scale with the load.")
     @Nullable
     BitRate budget;
 
@@ -42,10 +43,14 @@ public final class ExperimentOptions {
     @Option(names = "--cross-traffic", paramLabel = "RATE", description = "Other traffic on Harbor's 1 Gbit/s link.")
     BitRate crossTraffic = new BitRate(0);
 
-    @Option(names = "--brokers", paramLabel = "N", description = "Brokers per site. Default: 1.")
-    int brokerCount = 1;
+    @Option(names = "--brokers", paramLabel = "N", description = "Brokers per site. Default: 1, or 3 for chaos.")
+    @Nullable
+    Integer brokerCount;
 
-    @Option(names = "--workers", paramLabel = "N", description = "Workers per site. Default: 2, or 3 for takeover.")
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            description = "Workers per site. Default: 2, or 3 for takeover and chaos.")
     @Nullable
     Integer workerCount;
 
@@ -82,6 +87,8 @@ public final class ExperimentOptions {
     @Option(names = "--json", description = "Print the result as one JSON object on the last line.")
     boolean json;
 
+    private Consumer<TestbedOptions.Builder> testbedCustomizer = builder -> {};
+
     public LoadOptions getLoad() {
         return load;
     }
@@ -99,6 +106,21 @@ public final class ExperimentOptions {
         return budget == null ? BIXBY_BUDGET_BITS_PER_SECOND : budget.bitsPerSecond();
     }
 
+    /** Sets the counts that apply without {@code --brokers} and {@code --workers}. */
+    public void setDefaultNodeCounts(int brokers, int workers) {
+        brokerCount = Objects.requireNonNullElse(brokerCount, brokers);
+        workerCount = Objects.requireNonNullElse(workerCount, workers);
+    }
+
+    /** Sets testbed options that have no command-line option. */
+    public void setTestbedCustomizer(Consumer<TestbedOptions.Builder> customizer) {
+        testbedCustomizer = customizer;
+    }
+
+    public int getBrokerCount() {
+        return Objects.requireNonNullElse(brokerCount, 1);
+    }
+
     public int getWorkerCount() {
         return Objects.requireNonNullElse(workerCount, 2);
     }
@@ -106,7 +128,7 @@ public final class ExperimentOptions {
     TestbedOptions createTestbedOptions(Path testbedDirectory, JvmProfile profile) {
         TestbedOptions.Builder builder = TestbedOptions.builder(testbedDirectory)
                 .replicator(replicator)
-                .brokerCount(brokerCount)
+                .brokerCount(getBrokerCount())
                 .workerCount(getWorkerCount())
                 .budgetBitsPerSecond(getBudgetBitsPerSecond())
                 .basePort(basePort)
@@ -116,6 +138,7 @@ public final class ExperimentOptions {
         if (checkpointTaskCount != null) {
             builder.checkpointTaskCount(checkpointTaskCount);
         }
+        testbedCustomizer.accept(builder);
         return builder.build();
     }
 

@@ -72,6 +72,11 @@ public final class HistoryChecker {
         return run.violations.getTotalCount();
     }
 
+    /** Returns the first violation of each kind since the previous call. */
+    public List<String> drainRecentViolations() {
+        return run.violations.drainRecentExamples();
+    }
+
     public long getDuplicateCount(IsolationLevel isolation) {
         return run.getDuplicateCounter(isolation).sum();
     }

@@ -1,6 +1,9 @@
 package io.sitemirror.testbed.checker;
 
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 
 /** The current or most recent outage of each site. */
 public final class OutageLog {
@@ -12,18 +15,21 @@ public final class OutageLog {
         /** The site's links to all other sites. */
         LINK,
         /** The site's brokers, and therefore also mirroring from and to it. */
-        SITE
+        SITE,
+        /** One broker, until others lead its partitions. Clients keep writing, committing and reading. */
+        BROKER
     }
 
     private record Outage(int beginMs, int endMs) {}
 
-    private final Outage[] linkOutages;
-    private final Outage[] siteOutages;
+    private final Map<Kind, Outage[]> outagesByKind = new EnumMap<>(Kind.class);
 
     OutageLog(int siteCount) {
-        linkOutages = new Outage[siteCount];
-        Arrays.fill(linkOutages, new Outage(0, 0));
-        siteOutages = linkOutages.clone();
+        for (Kind kind : Kind.values()) {
+            Outage[] outages = new Outage[siteCount];
+            Arrays.fill(outages, new Outage(0, 0));
+            outagesByKind.put(kind, outages);
+        }
     }
 
     synchronized void begin(Kind kind, int site, int nowMs) {
@@ -52,19 +58,28 @@ public final class OutageLog {
 
     /** Returns since when mirroring between two sites has been possible, or {@link #NEVER}. */
     public synchronized int getConnectedSinceMs(int site, int otherSite) {
-        return Math.max(
-                Math.max(getEndMs(Kind.LINK, site), getEndMs(Kind.SITE, site)),
-                Math.max(getEndMs(Kind.LINK, otherSite), getEndMs(Kind.SITE, otherSite)));
+        int sinceMs = 0;
+        for (Outage[] outages : outagesByKind.values()) {
+            sinceMs = Math.max(sinceMs, Math.max(outages[site].endMs(), outages[otherSite].endMs()));
+        }
+        return sinceMs;
+    }
+
+    /** Returns since when every partition of {@code site} has had a running leader, or {@link #NEVER}. */
+    synchronized int getWritableSinceMs(int site) {
+        return Math.max(getEndMs(Kind.SITE, site), getEndMs(Kind.BROKER, site));
     }
 
     /** Returns since when mirroring between two sites has been impossible, or {@link #NEVER}. */
     synchronized int getDisconnectedSinceMs(int site, int otherSite) {
-        return Math.min(
-                Math.min(getBeginMs(Kind.LINK, site), getBeginMs(Kind.SITE, site)),
-                Math.min(getBeginMs(Kind.LINK, otherSite), getBeginMs(Kind.SITE, otherSite)));
+        int sinceMs = NEVER;
+        for (Kind kind : outagesByKind.keySet()) {
+            sinceMs = Math.min(sinceMs, Math.min(getBeginMs(kind, site), getBeginMs(kind, otherSite)));
+        }
+        return sinceMs;
     }
 
     private Outage[] getOutages(Kind kind) {
-        return kind == Kind.LINK ? linkOutages : siteOutages;
+        return Objects.requireNonNull(outagesByKind.get(kind));
     }
 }

@@ -65,7 +65,7 @@ public final class PartitionHistory {
         for (; acknowledgedCount <= sequence; acknowledgedCount++) {
             acknowledgementTimesMs.add(nowMs);
         }
-        int latencyMs = nowMs - Math.max(sentMs, run.outages.getEndMs(OutageLog.Kind.SITE, origin));
+        int latencyMs = nowMs - Math.max(sentMs, run.outages.getWritableSinceMs(origin));
         run.writeCount.increment();
         run.maxWriteLatencyMs.accumulate(latencyMs);
         if (latencyMs > HistoryChecker.MAX_WRITE_LATENCY_MS) {

@@ -14,15 +14,26 @@ final class Violations {
     private final Map<ViolationKind, Long> counts = new EnumMap<>(ViolationKind.class);
     private final Map<ViolationKind, List<String>> examples = new EnumMap<>(ViolationKind.class);
 
+    private final Map<ViolationKind, String> recentExamples = new EnumMap<>(ViolationKind.class);
+
     synchronized void add(ViolationKind kind, long count, int nowMs, Supplier<String> description) {
         if (count <= 0) {
             return;
         }
         counts.merge(kind, count, Long::sum);
+        Supplier<String> example =
+                () -> String.format(Locale.ROOT, "%s at %.1f s: %s", kind, nowMs / 1e3, description.get());
         List<String> kindExamples = examples.computeIfAbsent(kind, unused -> new ArrayList<>());
         if (kindExamples.size() < MAX_EXAMPLES_PER_KIND) {
-            kindExamples.add(String.format(Locale.ROOT, "%s at %.1f s: %s", kind, nowMs / 1e3, description.get()));
+            kindExamples.add(example.get());
         }
+        recentExamples.computeIfAbsent(kind, unused -> example.get());
+    }
+
+    synchronized List<String> drainRecentExamples() {
+        List<String> drained = List.copyOf(recentExamples.values());
+        recentExamples.clear();
+        return drained;
     }
 
     synchronized long getTotalCount() {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Implements faults with signals and shaper requests. It holds no state beyond the testbed's directory. */
 final class ProcessTestbed implements Testbed {
@@ -61,6 +62,26 @@ final class ProcessTestbed implements Testbed {
     @Override
     public URI getWorkerHttpUri(String site, int index) {
         return workers.getHttpUri(getNode(Role.WORKER, site, index));
+    }
+
+    @Override
+    public String getWorkerAddress(String site, int index) {
+        return workers.getLinkAddress(getNode(Role.WORKER, site, index));
+    }
+
+    @Override
+    public Optional<byte[]> fetchWorkerPage(String site, int index, String path) {
+        return workers.fetchPage(getNode(Role.WORKER, site, index), path);
+    }
+
+    @Override
+    public Path getBrokerDataDirectory(String site, int index) {
+        return directory.getDataDirectory(getNode(Role.BROKER, site, index));
+    }
+
+    @Override
+    public Path getWorkerLogFile(String site, int index) {
+        return directory.getLogFile(getNode(Role.WORKER, site, index));
     }
 
     @Override
@@ -121,6 +142,11 @@ final class ProcessTestbed implements Testbed {
         Node worker = getNode(Role.WORKER, site, index);
         launcher.startNode(worker);
         launcher.waitUntilListening(List.of(worker));
+    }
+
+    @Override
+    public void startWorkers(String site) {
+        launcher.startNodes(Node.listNodes(options, Role.WORKER, site));
     }
 
     @Override

@@ -3,10 +3,13 @@ package io.sitemirror.testbed.launcher;
 import io.sitemirror.testbed.shaper.ByteCounts;
 import io.sitemirror.testbed.shaper.LinkShape;
 import io.sitemirror.testbed.shaper.TrafficSeries;
+import io.sitemirror.worker.status.Json;
+import io.sitemirror.worker.status.SiteStatus;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Three running sites and the faults that can be injected into them. Indexes start at 0. An invalid site or index
@@ -50,6 +53,23 @@ public interface Testbed extends AutoCloseable {
     /** Returns {@code http://HOST:PORT} of a worker. */
     URI getWorkerHttpUri(String site, int index);
 
+    /** Returns the {@code HOST:PORT} that a worker advertises to other workers. */
+    String getWorkerAddress(String site, int index);
+
+    /** Returns the body of a worker's HTTP page, or nothing unless it answers with status 200. */
+    Optional<byte[]> fetchWorkerPage(String site, int index, String path);
+
+    /** Returns the site's status if its worker 0 answers. */
+    default Optional<SiteStatus> fetchStatus(String site) {
+        return fetchWorkerPage(site, 0, "/status")
+                .map(body -> Io.callUnchecked(() -> Json.decode(body, SiteStatus.class)));
+    }
+
+    Path getBrokerDataDirectory(String site, int index);
+
+    /** Returns the file with the output of all runs of a worker. */
+    Path getWorkerLogFile(String site, int index);
+
     /** Silently drops all traffic between {@code site} and the other sites. */
     void cutSite(String site);
 
@@ -77,6 +97,9 @@ public interface Testbed extends AutoCloseable {
 
     /** Starts a worker unless it is running, and waits until it answers HTTP requests. */
     void startWorker(String site, int index);
+
+    /** Starts the site's stopped workers concurrently, and waits until each has an assignment. */
+    void startWorkers(String site);
 
     void pauseWorker(String site, int index);
 

@@ -16,10 +16,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A SiteMirror worker. */
 record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory directory) implements NodeProgram {
-    private static final int HEALTH_TIMEOUT_MILLIS = 5000;
+    private static final int HTTP_TIMEOUT_MILLIS = 5000;
 
     @Override
     public JavaCommand prepareCommand(Node node) {
@@ -38,7 +39,7 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
         return new JavaCommand(
                 jvmOptions,
                 Classpaths.getWorkerClasspath(),
-                "io.sitemirror.worker.cli.Main",
+                "Main",
                 List.of(
                         "worker",
                         "--config=" + directory.getConfigFile(),
@@ -50,16 +51,24 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
 
     @Override
     public boolean isReady(Node node) {
+        return fetchPage(node, "/health").isPresent();
+    }
+
+    Optional<byte[]> fetchPage(Node node, String path) {
         try {
-            HttpURLConnection connection = (HttpURLConnection)
-                    getHttpUri(node).resolve("/health").toURL().openConnection(Proxy.NO_PROXY);
-            connection.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
-            connection.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
-            int statusCode = connection.getResponseCode();
-            connection.disconnect();
-            return statusCode == HttpURLConnection.HTTP_OK;
+            HttpURLConnection connection =
+                    (HttpURLConnection) getHttpUri(node).resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(HTTP_TIMEOUT_MILLIS);
+            connection.setReadTimeout(HTTP_TIMEOUT_MILLIS);
+            try {
+                return connection.getResponseCode() == HttpURLConnection.HTTP_OK
+                        ? Optional.of(connection.getInputStream().readAllBytes())
+                        : Optional.empty();
+            } finally {
+                connection.disconnect();
+            }
         } catch (IOException notServingYet) {
-            return false;
+            return Optional.empty();
         }
     }
 
@@ -120,7 +129,7 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
         Certificates.writeCertificates(directory.getCertificateDirectory(), Testbed.SITES);
     }
 
-    private String getLinkAddress(Node worker) {
+    String getLinkAddress(Node worker) {
         return PortLayout.formatAddress(ports.getPeerPort(worker));
     }
 

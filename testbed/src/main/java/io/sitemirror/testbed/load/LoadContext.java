@@ -64,6 +64,9 @@ final class LoadContext {
         properties.put(CommonClientConfigs.RECONNECT_BACKOFF_MAX_MS_CONFIG, 500);
         properties.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, -1);
         properties.put(CommonClientConfigs.SEND_BUFFER_CONFIG, -1);
+        options.getRequestTimeout()
+                .ifPresent(timeout ->
+                        properties.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, (int) timeout.toMillis()));
         return properties;
     }
 

@@ -3,6 +3,7 @@ package io.sitemirror.testbed.load;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -87,10 +88,35 @@ public final class LoadOptions {
     private String shard = "0/1";
 
     private double defaultScale = 1;
+    private @Nullable Duration requestTimeout;
+
+    /** Sets {@code request.timeout.ms} of all clients. */
+    public void setRequestTimeout(Duration timeout) {
+        requestTimeout = timeout;
+    }
 
     /** Sets the scale that applies without {@code --scale}. */
     public void setDefaultScale(double value) {
         defaultScale = value;
+    }
+
+    /**
+     * Unless an option selects the variant, makes the load plain, transactional, compacted or a backfill, by the seed modulo 4.
+     * The backfill is transactional, because brokers forget other producers of old records and would duplicate their retries.
+     */
+    public void selectVariantBySeed() {
+        if (!transactional && !compacted && timestampAge.isZero()) {
+            int variant = Math.floorMod(seed, 4);
+            transactional = variant == 1 || variant == 3;
+            compacted = variant == 2;
+            timestampAge = Duration.ofDays(variant == 3 ? 2 : 0);
+        }
+    }
+
+    public String describeVariant() {
+        return (transactional ? "transactional" : "idempotent")
+                + (compacted ? " compacted" : "")
+                + (timestampAge.isZero() ? "" : " backfill");
     }
 
     /** Throws {@link IllegalArgumentException} for the first invalid option. */
@@ -160,6 +186,10 @@ public final class LoadOptions {
 
     boolean hasHotPartition() {
         return hotPartition;
+    }
+
+    Optional<Duration> getRequestTimeout() {
+        return Optional.ofNullable(requestTimeout);
     }
 
     Duration getTimestampAge() {

@@ -1,0 +1,153 @@
+package io.sitemirror.testbed.chaos;
+
+import io.sitemirror.testbed.bench.Experiment;
+import io.sitemirror.testbed.bench.ExperimentOptions;
+import io.sitemirror.testbed.bench.Measurement;
+import io.sitemirror.testbed.bench.Report;
+import io.sitemirror.testbed.checker.HistoryChecker;
+import io.sitemirror.testbed.checker.MeasurementWindow;
+import io.sitemirror.testbed.launcher.JvmProfile;
+import io.sitemirror.testbed.launcher.Testbed;
+import io.sitemirror.testbed.launcher.TestbedOptions;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Injects seeded random faults into three replicated sites under load, and checks every promise. */
+@Command(
+        name = "chaos",
+        description =
+                "Inject random faults into three local sites under load, and check every promise. The default --scale is 0.01."
+                        + " --seed also selects the faults, the kind of load and the site that runs Kafka 3.9.")
+public final class ChaosCommand implements Callable<Integer> {
+    private static final double DEFAULT_SCALE = 0.01;
+    private static final int NODES_PER_SITE = 3;
+    private static final Duration WARM_UP = Duration.ofSeconds(12);
+
+    /** With Kafka's default of 30 s, the checker would measure its own clients' wait for a paused broker. */
+    private static final Duration CLIENT_REQUEST_TIMEOUT = Duration.ofSeconds(3);
+
+    @Mixin
+    ExperimentOptions options = new ExperimentOptions();
+
+    @Option(names = "--faults", paramLabel = "N", description = "Number of faults. Default: one of each kind.")
+    int faultCount;
+
+    @Option(
+            names = "--kinds",
+            paramLabel = "KIND",
+            split = " *, *",
+            splitSynopsisLabel = ",",
+            description = "Kinds of fault. Default: ${COMPLETION-CANDIDATES}.")
+    Set<FaultKind> kinds = EnumSet.allOf(FaultKind.class);
+
+    @Option(names = "--keep-going", description = "Continue after a round in which a promise was violated.")
+    boolean keepGoing;
+
+    @Spec
+    CommandSpec spec;
+
+    @Override
+    public Integer call() throws InterruptedException, IOException {
+        options.getLoad().setDefaultScale(DEFAULT_SCALE);
+        options.getLoad().validate();
+        options.getLoad().selectVariantBySeed();
+        options.getLoad().setRequestTimeout(CLIENT_REQUEST_TIMEOUT);
+        options.setDefaultNodeCounts(NODES_PER_SITE, NODES_PER_SITE);
+        if (options.getBrokerCount() < NODES_PER_SITE || options.getWorkerCount() < 2) {
+            throw new IllegalArgumentException("chaos needs --brokers 3 or more and --workers 2 or more");
+        }
+        if (faultCount < 1 && spec.commandLine().getParseResult().hasMatchedOption("--faults")) {
+            throw new IllegalArgumentException("--faults must be at least 1, but is " + faultCount);
+        }
+        options.setDefaultBudget(Math.round(Math.max(options.getLoad().getScale(), DEFAULT_SCALE)
+                * ExperimentOptions.BIXBY_BUDGET_BITS_PER_SECOND));
+        options.setTestbedCustomizer(testbed -> testbed.workerIsolation(true)
+                .brokerVersion(getOldestVersionSite(), TestbedOptions.OLDEST_BROKER_VERSION)
+                // With old timestamps, brokers then forget the workers' producers between most batches.
+                .brokerProperty("producer.id.expiration.check.interval.ms", "1000"));
+        try (MemoryDisks disks = new MemoryDisks()) {
+            return Experiment.runOnTestbed(
+                            options, JvmProfile.SMALL, (experiment, report) -> runScenario(experiment, disks, report))
+                    .print(spec.commandLine().getOut(), options.isJson());
+        }
+    }
+
+    private String getOldestVersionSite() {
+        return Testbed.SITES.get(Math.floorMod(options.getLoad().getSeed(), Testbed.SITES.size()));
+    }
+
+    private void runScenario(Experiment experiment, MemoryDisks disks, Report report)
+            throws InterruptedException, IOException {
+        report.put("seed", Long.toString(options.getLoad().getSeed()));
+        report.put("load", options.getLoad().describeVariant());
+        report.put("oldest_kafka_site", getOldestVersionSite());
+        if (kinds.contains(FaultKind.FULL_DISK)) {
+            MemoryDisks.findMountFailure(experiment.getTestbed().getOptions().directory())
+                    .ifPresent(failure -> {
+                        kinds.remove(FaultKind.FULL_DISK);
+                        experiment.printStep("Skipping " + FaultKind.FULL_DISK + ", because " + failure);
+                        report.put("full_disk_skipped", failure);
+                    });
+        }
+        HistoryChecker checker = experiment.getChecker();
+        MeasurementWindow wholeRun = checker.startWindow();
+        report.putFinal("checkpoint_age_max_s", () -> wholeRun.getMaxCheckpointAgeMs() / 1e3);
+        report.putFinal("outstanding_count", () -> (double) checker.countOutstanding());
+        experiment.startLoad(WARM_UP, report);
+        Measurement measurement = new Measurement(experiment);
+        RoundRunner runner = new RoundRunner(experiment, disks);
+        try {
+            runRounds(experiment, runner, report);
+        } finally {
+            report.put("fault_count", runner.getFaultCount());
+            report.put("fault_counts", runner.getFaultCounts());
+            report.put("duration_s", experiment.getTimeMs() / 1e3);
+        }
+        measurement.stop();
+        measurement.reportLoad(report);
+    }
+
+    private void runRounds(Experiment experiment, RoundRunner runner, Report report) throws InterruptedException {
+        HistoryChecker checker = experiment.getChecker();
+        DoubleSummaryStatistics convergenceSeconds = new DoubleSummaryStatistics();
+        DoubleSummaryStatistics loadAverages = new DoubleSummaryStatistics();
+        report.putFinal("convergence_max_s", convergenceSeconds::getMax);
+        report.putFinal("system_load_average_mean", loadAverages::getAverage);
+        report.putFinal("system_load_average_max", loadAverages::getMax);
+        FaultPlan plan = new FaultPlan(
+                options.getLoad().getSeed(), kinds, faultCount > 0 ? faultCount : kinds.size(), faultCount > 0);
+        for (List<List<Fault>> round = plan.planRound(); !round.isEmpty(); round = plan.planRound()) {
+            MeasurementWindow window = checker.startWindow();
+            double seconds = runner.runRound(round) / 1e3;
+            window.stop();
+            double loadAverage = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
+            convergenceSeconds.accept(seconds);
+            loadAverages.accept(loadAverage);
+            experiment.printStep(String.format(
+                    Locale.ROOT,
+                    "%d faults at %.1f s (%s): copies current after %.1f s, checkpoint age %.1f s, load average %.0f",
+                    runner.getFaultCount(),
+                    experiment.getTimeMs() / 1e3,
+                    FaultContext.getLogTime(),
+                    seconds,
+                    window.getMaxCheckpointAgeMs() / 1e3,
+                    loadAverage));
+            checker.drainRecentViolations().forEach(experiment::printStep);
+            if (checker.getViolationCount() > 0 && !keepGoing) {
+                return;
+            }
+        }
+    }
+}

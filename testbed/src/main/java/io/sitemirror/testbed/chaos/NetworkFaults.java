@@ -1,0 +1,79 @@
+package io.sitemirror.testbed.chaos;
+
+import io.sitemirror.testbed.bench.SiteFaults;
+import io.sitemirror.testbed.checker.OutageLog;
+import java.util.List;
+
+/** Faults that separate one site from the other two. */
+final class NetworkFaults {
+    private static final int MIN_OUTAGE_MS = 3_000;
+    private static final int MAX_OUTAGE_MS = 20_000;
+    private static final int FLAP_COUNT = 5;
+    private static final int MIN_FLAP_MS = 100;
+    private static final int MAX_FLAP_MS = 3_000;
+
+    private final FaultContext context;
+    private final SiteFaults outages;
+
+    NetworkFaults(FaultContext context) {
+        this.context = context;
+        outages = new SiteFaults(context.experiment);
+    }
+
+    void runLinkOutage() throws InterruptedException {
+        cutLinks();
+        context.waitRandomTime(MIN_OUTAGE_MS, MAX_OUTAGE_MS);
+        healLinks();
+    }
+
+    void runOneWayOutage() throws InterruptedException {
+        boolean outbound = context.random.nextBoolean();
+        context.printStep("dropping " + (outbound ? "outbound" : "inbound") + " traffic");
+        context.beginOutage(OutageLog.Kind.LINK);
+        for (String peer : context.getOtherSites()) {
+            context.testbed.cutDirection(outbound ? context.site : peer, outbound ? peer : context.site);
+        }
+        context.waitRandomTime(MIN_OUTAGE_MS, MAX_OUTAGE_MS);
+        healLinks();
+    }
+
+    void flapLinks() throws InterruptedException {
+        for (int count = 0; count < FLAP_COUNT; count++) {
+            cutLinks();
+            context.waitRandomTime(MIN_FLAP_MS, MAX_FLAP_MS);
+            healLinks();
+            context.waitRandomTime(MIN_FLAP_MS, MAX_FLAP_MS);
+        }
+    }
+
+    /** A dark site drops packets silently, so a cut link is the same to the starting workers. */
+    void startWorkersInIsolation() throws InterruptedException {
+        cutLinks();
+        new WorkerFaults(context).restartAllWorkers();
+        context.waitRandomTime(0, MIN_OUTAGE_MS);
+        healLinks();
+    }
+
+    void runSiteOutage() throws InterruptedException {
+        context.printStep("killing the site and moving its groups");
+        outages.stopSite(context.site);
+        context.experiment.moveGroups(context.site, context.getOtherSites());
+        context.waitRandomTime(0, 2 * MIN_OUTAGE_MS);
+        context.printStep("starting the site");
+        outages.startSite(context.site);
+        context.printStep("the site has started");
+        outages.waitUntilReady(context.site);
+        context.printStep("the site is ready; moving its groups back");
+        context.experiment.moveGroups(context.site, List.of(context.site));
+    }
+
+    private void cutLinks() {
+        context.printStep("cutting the links");
+        outages.cutSite(context.site);
+    }
+
+    private void healLinks() {
+        context.printStep("healing the links");
+        outages.healSite(context.site);
+    }
+}

@@ -1,0 +1,103 @@
+package io.sitemirror.testbed.chaos;
+
+import io.sitemirror.testbed.bench.Experiment;
+import io.sitemirror.testbed.checker.HistoryChecker;
+import io.sitemirror.testbed.checker.OutageLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/** Injects the faults of one round at a time. */
+final class RoundRunner {
+    /** An outage restarts every checkpoint's age, so P5 can only fail if the next outage is at least this much later. */
+    private static final int MIN_OUTAGE_INTERVAL_MS = HistoryChecker.MAX_CHECKPOINT_AGE_MS + 2_000;
+
+    private final Experiment experiment;
+    private final MemoryDisks disks;
+    private final Map<String, Double> faultCounts = new ConcurrentSkipListMap<>();
+
+    RoundRunner(Experiment experiment, MemoryDisks disks) {
+        this.experiment = experiment;
+        this.disks = disks;
+    }
+
+    /** Returns the number of completed faults of each kind. */
+    Map<String, Double> getFaultCounts() {
+        return faultCounts;
+    }
+
+    int getFaultCount() {
+        return faultCounts.values().stream().mapToInt(Double::intValue).sum();
+    }
+
+    /**
+     * Runs {@code sequences} concurrently and waits until all copies are current, so that a later fault cannot hide a stalled
+     * partition by restarting its worker. Returns the milliseconds from the end of the last fault until then.
+     */
+    int runRound(List<List<Fault>> sequences) throws InterruptedException {
+        ExecutorService executor = Executors.newCachedThreadPool();
+        try {
+            for (Future<Integer> result :
+                    executor.invokeAll(sequences.stream().map(this::createTask).toList())) {
+                result.get();
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+        } finally {
+            executor.shutdownNow();
+        }
+        int endMs = experiment.getTimeMs();
+        int convergenceMs = experiment.waitUntilCopiesAreCurrent() - endMs;
+        OutageLog outages = experiment.getChecker().getOutages();
+        int connectedSinceMs = IntStream.range(
+                        1, experiment.getChecker().getSites().size())
+                .map(site -> outages.getConnectedSinceMs(0, site))
+                .max()
+                .orElseThrow();
+        experiment.runFor(Duration.ofMillis((long) connectedSinceMs + MIN_OUTAGE_INTERVAL_MS - experiment.getTimeMs()));
+        return convergenceMs;
+    }
+
+    private Callable<Integer> createTask(List<Fault> sequence) {
+        return () -> {
+            for (Fault fault : sequence) {
+                injectFault(fault);
+                faultCounts.merge(fault.kind().toString(), 1.0, Double::sum);
+            }
+            return sequence.size();
+        };
+    }
+
+    private void injectFault(Fault fault) throws InterruptedException {
+        FaultContext context = new FaultContext(experiment, fault);
+        WorkerFaults workers = new WorkerFaults(context);
+        NetworkFaults network = new NetworkFaults(context);
+        context.waitRandomTime(0, 5_000);
+        switch (fault.kind()) {
+            case KILL_WORKER -> workers.killWorker(workers.drawWorker());
+            case PAUSE_WORKER -> workers.pauseWorker(workers.drawWorker());
+            case ISOLATE_WORKER -> workers.isolateWorker(workers.drawWorker());
+            case REBALANCE_STORM -> workers.runRebalanceStorm();
+            case KILL_ALL_WORKERS -> workers.restartAllWorkers();
+            case KILL_BUDGET_LEADER -> workers.killWorker(workers.findLeader());
+            case PAUSE_BUDGET_LEADER -> workers.pauseWorker(workers.findLeader());
+            case CUT_LINK -> network.runLinkOutage();
+            case ONE_WAY_LINK -> network.runOneWayOutage();
+            case FLAP_LINK -> network.flapLinks();
+            case DARK_SITE -> network.runSiteOutage();
+            case ISOLATED_START -> network.startWorkersInIsolation();
+            default -> {
+                try (BrokerFaults brokers = new BrokerFaults(context)) {
+                    brokers.injectFault(fault.kind(), disks);
+                }
+            }
+        }
+    }
+}
