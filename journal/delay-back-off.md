@@ -26,5 +26,5 @@ that drains also releases old bytes together with new ones, above the budget.
 ## Costs
 
 A paused receiver looks like a queue, so scheduling jitter lowers the rate: on an overloaded machine the first seconds of a
-packet-level run reached only 55% to 75%. Packet loss looks like a queue too, because a lost segment delays receipts by a
-round trip; see [pacing.md](pacing.md).
+packet-level run reached only 55% to 75%. Packet loss looked like a queue too, until retransmissions widened the tolerances;
+see [pacing.md](pacing.md).

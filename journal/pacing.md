@@ -38,3 +38,15 @@ both directions saturated by the transport alone. One run of 20 s each, mean of 
 The rate of a single lossless connection matches the 4 MiB of `tcp_wmem` per round trip. Lossy connections started with CUBIC
 and changed to BBR; by the Mathis formula, a loss-based control would reach about 1.6 Mbit/s each at 1%. BBR is not forced
 from the start because its pacing and its periodic RTT probe should delay steady traffic, which was not measured.
+
+## Loss recovery is not queueing
+
+In the runs above, a lost segment delayed receipts by one or more round trips, and the delay back-off reduced the rate. A
+retransmission now widens its tolerances by three TCP round trips for 2 s. The machine's load was falling during these runs,
+which explains an unknown part of the gain; a repeat of the old code at 180 ms and 1% gave 40.5% and 37.8%.
+
+| Round trip | Loss | Worst second | Mean, 9 connections |
+|---|---|---|---|
+| 90 ms | 1% | 97.3% | 95.6%, 96.1% |
+| 180 ms | 0.1% | 97.5% | 94.1%, 95.1% |
+| 180 ms | 1% | 97.5% | 93.2%, 94.6% |

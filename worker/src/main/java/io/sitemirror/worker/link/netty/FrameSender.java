@@ -160,7 +160,15 @@ final class FrameSender implements PacedFlow {
 
     @Override
     public long sampleDelayedBytes() {
-        return Math.max(gate.sampleSocket(), window.getDelayedBytes(System.nanoTime()));
+        int previousCount = gate.getStatistics().retransmittedSegments();
+        int unsentBytes = gate.sampleSocket();
+        if (gate.getStatistics().retransmittedSegments() != previousCount) {
+            window.onRetransmission(gate.getStatistics().minRoundTripNanos(), System.nanoTime());
+            if (previousCount == 0) {
+                Sockets.selectBbr(channel);
+            }
+        }
+        return Math.max(unsentBytes, window.getDelayedBytes(System.nanoTime()));
     }
 
     private void leavePacer() {

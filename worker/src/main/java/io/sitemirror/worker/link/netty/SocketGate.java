@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * #releaseBytes}, and it accounts for the traffic that the kernel adds.
  */
 final class SocketGate extends ChannelDuplexHandler {
-    private static final int RETRANSMISSIONS_BEFORE_BBR = 1;
-
     private final Queue<ByteBuf> heldBuffers = new ArrayDeque<>();
     private final TrafficCounters.Counter counter;
     private final Runnable flushListener;
@@ -43,6 +41,11 @@ final class SocketGate extends ChannelDuplexHandler {
     /** Closes the socket at once, without a TLS close_notify alert. */
     void closeSocket() {
         Objects.requireNonNull(context).close();
+    }
+
+    /** Returns the counters as of the last {@link #sampleSocket}. */
+    TcpStatistics getStatistics() {
+        return statistics;
     }
 
     int getHeldBytes() {
@@ -87,10 +90,6 @@ final class SocketGate extends ChannelDuplexHandler {
         TcpStatistics current = context == null ? null : TcpStatistics.read(context.channel());
         if (context == null || current == null) {
             return 0;
-        }
-        if (statistics.retransmittedSegments() < RETRANSMISSIONS_BEFORE_BBR
-                && current.retransmittedSegments() >= RETRANSMISSIONS_BEFORE_BBR) {
-            Sockets.selectBbr(context.channel());
         }
         long excessBytes = current.getWireBytesSince(statistics) - accountedBytesSinceSample;
         statistics = current;

@@ -18,14 +18,16 @@ record TcpStatistics(
         int retransmittedSegments,
         int sentSegments,
         int unsentBytes,
+        long minRoundTripNanos,
         int sentDataSegments,
         long sentBytes,
         int outOfOrderSegments) {
-    static final TcpStatistics INITIAL = new TcpStatistics(0, 0, 0, 0, 0, 0);
+    static final TcpStatistics INITIAL = new TcpStatistics(0, 0, 0, 0, 0, 0, 0);
 
     private static final int TCPI_TOTAL_RETRANS = 100;
     private static final int TCPI_SEGS_OUT = 136;
     private static final int TCPI_NOTSENT_BYTES = 144;
+    private static final int TCPI_MIN_RTT = 148;
     private static final int TCPI_DATA_SEGS_OUT = 156;
     private static final int TCPI_BYTES_SENT = 200;
     private static final int TCPI_RCV_OOOPACK = 224;
@@ -50,6 +52,7 @@ record TcpStatistics(
                 info.getInt(TCPI_TOTAL_RETRANS),
                 info.getInt(TCPI_SEGS_OUT),
                 info.getInt(TCPI_NOTSENT_BYTES),
+                Integer.toUnsignedLong(info.getInt(TCPI_MIN_RTT)) * 1_000,
                 info.getInt(TCPI_DATA_SEGS_OUT),
                 info.getLong(TCPI_BYTES_SENT),
                 info.getInt(TCPI_RCV_OOOPACK));

@@ -24,6 +24,7 @@ public final class DeliveryWindow {
     private static final long DEFAULT_ROUND_TRIP_NANOS = 300_000_000;
     private static final long TARGET_DELAY_NANOS = 120_000_000;
     private static final long STALL_DELAY_NANOS = 200_000_000;
+    private static final int LOSS_ROUND_TRIPS = 3;
     private static final long JITTER_NANOS = 8_000_000;
     private static final long CONGESTION_PERSISTENCE_NANOS = 100_000_000;
     private static final long RECOVERY_NANOS = 2_000_000_000;
@@ -41,6 +42,8 @@ public final class DeliveryWindow {
     private boolean aboveTarget;
     private long targetCrossedNanos;
     private long lastReducibleNanos;
+    private long lossDelayNanos;
+    private long lastRetransmissionNanos;
 
     /** @param yieldsToCongestion false for the control lane, which stops only for a stall */
     public DeliveryWindow(boolean yieldsToCongestion) {
@@ -73,6 +76,12 @@ public final class DeliveryWindow {
         }
     }
 
+    /** Notes a TCP retransmission. For a while, the delay of a loss recovery then does not count as queueing. */
+    public void onRetransmission(long tcpRoundTripNanos, long nowNanos) {
+        lossDelayNanos = LOSS_ROUND_TRIPS * Math.min(tcpRoundTripNanos, baseRoundTripNanos);
+        lastRetransmissionNanos = nowNanos;
+    }
+
     /** Returns how many more bytes may be sent now. */
     public long getAvailableBytes(long nowNanos) {
         long availableBytes = window - (sentOffset - deliveredOffset);
@@ -83,12 +92,12 @@ public final class DeliveryWindow {
 
     /** Returns the bytes that may be waiting in a queue of the path, or 0 if receipts arrive on time. */
     public long getDelayedBytes(long nowNanos) {
-        long unconfirmedBytes = getUnconfirmedBytesBefore(nowNanos - baseRoundTripNanos);
+        long unconfirmedBytes = getUnconfirmedBytesBefore(nowNanos - baseRoundTripNanos - lossDelayNanos);
         return unconfirmedBytes >= 2 * RECEIPT_BYTES || isReceiptOverdue(JITTER_NANOS, nowNanos) ? unconfirmedBytes : 0;
     }
 
     private boolean isReceiptOverdue(long toleranceNanos, long nowNanos) {
-        long cutoffNanos = nowNanos - baseRoundTripNanos - toleranceNanos;
+        long cutoffNanos = nowNanos - baseRoundTripNanos - lossDelayNanos - toleranceNanos;
         return getUnconfirmedBytesBefore(cutoffNanos - RECEIPT_INTERVAL_NANOS) > 0
                 && getUnconfirmedBytesBefore(cutoffNanos) >= RECEIPT_BYTES;
     }
@@ -109,7 +118,10 @@ public final class DeliveryWindow {
             minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
             baseRoundTripNanos = roundTripNanos;
         }
-        long targetNanos = baseRoundTripNanos + TARGET_DELAY_NANOS;
+        if (nowNanos - lastRetransmissionNanos > RECOVERY_NANOS) {
+            lossDelayNanos = 0;
+        }
+        long targetNanos = baseRoundTripNanos + lossDelayNanos + TARGET_DELAY_NANOS;
         if (aboveTarget != (roundTripNanos > targetNanos)) {
             aboveTarget = !aboveTarget;
             targetCrossedNanos = nowNanos;
