@@ -40,3 +40,5 @@ transaction. A longer gap between transactions would trade age for broker CPU; t
   position that the group committed at another site.
 - Any request with an unknown outcome discards the shard's memory and takes a new epoch. Recovery is then the same code
   as a takeover.
+- **The stall timeout first covered a whole transaction.** In a full-load run on an oversubscribed machine it reloaded
+  shards 113 times, which added load. It now runs from the last response or progress of the tail. The run was not repeated.

@@ -163,7 +163,8 @@ final class PositionShard {
         if (transaction != null && transaction.isFinished() && isRunning()) {
             finishTransaction(transaction);
         }
-        if ((!loaded || transaction != null) && nowNanos - stepStartNanos > STALL_TIMEOUT_NANOS) {
+        if ((!loaded || transaction != null)
+                && nowNanos - Math.max(stepStartNanos, session.getResponseNanos()) > STALL_TIMEOUT_NANOS) {
             session.fail(new TimeoutException("A transaction of " + id.getTransactionalId() + " made no progress for "
                     + TimeUnit.NANOSECONDS.toSeconds(STALL_TIMEOUT_NANOS) + " s"));
         }
@@ -224,7 +225,8 @@ final class PositionShard {
         readPosition = chunk.nextPosition();
         if (transaction != null) {
             transaction.decideIfReady();
-        } else if (!loaded && readPosition.offset() < chunk.highWatermark()) {
+        }
+        if (readPosition.offset() < chunk.highWatermark()) {
             startStep();
         }
     }

@@ -38,6 +38,7 @@ final class ShardSession {
     private final String routingGroup;
     private final Consumer<KafkaException> onFailure;
     private @Nullable ProducerIdentity producer;
+    private long responseNanos = Long.MIN_VALUE;
     private boolean closed;
 
     ShardSession(ShardContext context, ShardId shard, Consumer<KafkaException> onFailure) {
@@ -135,6 +136,11 @@ final class ShardSession {
         return cursor;
     }
 
+    /** Returns when a write last succeeded. */
+    long getResponseNanos() {
+        return responseNanos;
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -197,6 +203,7 @@ final class ShardSession {
     private Runnable guardTask(Runnable task) {
         return () -> {
             if (!closed) {
+                responseNanos = context.scheduler().getNanoTime();
                 task.run();
             }
         };
