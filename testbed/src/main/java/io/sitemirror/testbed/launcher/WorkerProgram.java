@@ -39,7 +39,7 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
         return new JavaCommand(
                 jvmOptions,
                 Classpaths.getWorkerClasspath(),
-                "Main",
+                "io.sitemirror.worker.cli.Main",
                 List.of(
                         "worker",
                         "--config=" + directory.getConfigFile(),
