@@ -42,3 +42,16 @@ transaction. A longer gap between transactions would trade age for broker CPU; t
   as a takeover.
 - **The stall timeout first covered a whole transaction.** In a full-load run on an oversubscribed machine it reloaded
   shards 113 times, which added load. It now runs from the last response or progress of the tail. The run was not repeated.
+
+## First end-to-end runs
+
+`bench positions --scale 0.05 --brokers 1 --duration 15s --warm-up 5s` (1,000 groups) on a shared 32-core machine:
+
+| Load average | Age p50 / p99 / max | Translation error | Skips in moves | Promises |
+|---|---|---|---|---|
+| 52 | 0.9 / 3.2 / 3.4 s | 0 | 0 | Held |
+| 82 | 1.4 / 17.9 / 23.0 s | 212 | 0 | P5 violated from the first commits until the groups had moved; P4 by 6 missing positions |
+
+The first run used 0.21 Mbit/s (0.14 with idle groups) and 0.40 worker cores per site (0.20 idle). The cause of the
+second was not isolated. In the one full-load run, at a load average near 100, copies lagged by over two minutes and the
+checker's checkpoint age kept rising after the backlog had drained. That is unexplained too.
