@@ -48,7 +48,7 @@ public final class BrokerClient {
                     broker.port(),
                     broker.rack(),
                     false,
-                    "0".repeat(connectionIndex) + broker.id());
+                    getConnectionId(broker.id(), connectionIndex));
         }
     }
 
@@ -144,7 +144,17 @@ public final class BrokerClient {
 
     /** Closes one connection, which fails its in-flight requests without waiting for their timeout. */
     public void disconnect(int brokerId, int connectionIndex) {
-        client.disconnect("0".repeat(connectionIndex) + brokerId);
+        client.disconnect(getConnectionId(brokerId, connectionIndex));
+    }
+
+    /** Returns whether a connection has ended since its last response. If it has not, a request that is sent in the same task uses that connection or fails. */
+    public boolean isDisconnected(int brokerId, int connectionIndex) {
+        Node node = findNode(brokerId, connectionIndex, Time.SYSTEM.milliseconds());
+        return node == null || client.connectionFailed(node);
+    }
+
+    private static String getConnectionId(int brokerId, int connectionIndex) {
+        return "0".repeat(connectionIndex) + brokerId;
     }
 
     void poll(long timeoutMs) {

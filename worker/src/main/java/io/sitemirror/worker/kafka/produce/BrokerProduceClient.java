@@ -88,6 +88,7 @@ public final class BrokerProduceClient implements ProduceClient {
 
     private final class Appender implements PartitionAppender {
         private final TopicIdPartition partition;
+        private final LogContinuity continuity = new LogContinuity();
         private MetadataResponse.@Nullable PartitionMetadata cachedState;
         private int cachedVersion = -1;
 
@@ -144,7 +145,7 @@ public final class BrokerProduceClient implements ProduceClient {
             if (state != null && state.leaderId.isPresent()) {
                 queuesByBroker
                         .computeIfAbsent(state.leaderId.get(), brokerId -> new ProduceQueue(eventLoop, brokerId))
-                        .add(partition, batch, listener);
+                        .add(new ProduceQueue.Append(partition, getLeaderEpoch(), continuity, batch, listener));
             } else {
                 KafkaException error = requireNonNull(findWriteError());
                 eventLoop.execute(() -> listener.onRejected(error));

@@ -18,6 +18,6 @@ public interface PartitionAppender {
     @Nullable
     KafkaException findWriteError();
 
-    /** Sends {@code batch} once, and calls exactly one method of {@code listener}. */
+    /** Sends {@code batch} once, and calls exactly one method of {@code listener}. An idempotent batch is rejected with a retriable error if the log may have lost records since {@link #getLeaderEpoch}. */
     void append(ProduceBatch batch, AppendListener listener);
 }

@@ -1,11 +1,13 @@
 package io.sitemirror.worker.kafka.produce;
 
 import io.sitemirror.worker.kafka.BrokerClient;
+import io.sitemirror.worker.kafka.EpochEndQuery;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +16,8 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -21,6 +25,7 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 
@@ -52,10 +57,19 @@ final class ProduceQueue {
             Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
             Errors.UNKNOWN_PRODUCER_ID);
 
-    private record Append(TopicIdPartition partition, ProduceBatch batch, AppendListener listener) {}
+    /** A batch whose sender knows the log as of {@code leaderEpoch}. */
+    record Append(
+            TopicIdPartition partition,
+            int leaderEpoch,
+            LogContinuity continuity,
+            ProduceBatch batch,
+            AppendListener listener) {}
 
     private final ArrayDeque<Append> unsentAppends = new ArrayDeque<>();
     private final ArrayDeque<Integer> idleConnections = new ArrayDeque<>();
+    /** By connection index, the time of the open connection's first response. */
+    private final Map<Integer, Long> connectedNanos = new HashMap<>();
+
     private final KafkaEventLoop eventLoop;
     private final BrokerClient brokers;
     private final int brokerId;
@@ -68,11 +82,11 @@ final class ProduceQueue {
                 .forEach(idleConnections::add);
     }
 
-    void add(TopicIdPartition partition, ProduceBatch batch, AppendListener listener) {
+    void add(Append append) {
         if (unsentAppends.isEmpty()) {
             eventLoop.execute(this::sendRequests);
         }
-        unsentAppends.add(new Append(partition, batch, listener));
+        unsentAppends.add(append);
     }
 
     private void sendRequests() {
@@ -81,16 +95,17 @@ final class ProduceQueue {
             while (!unsentAppends.isEmpty() && request.tryAdd(unsentAppends.element())) {
                 unsentAppends.remove();
             }
-            request.send();
+            request.confirmLogsAndSend();
         }
     }
 
     private final class Request {
         private final ProduceRequestData data = new ProduceRequestData();
         private final Map<Uuid, TopicProduceData> topics = new HashMap<>();
-        private final Map<TopicPartition, AppendListener> listeners = new HashMap<>();
+        private final Map<TopicPartition, Append> appends = new LinkedHashMap<>();
         private final int connectionIndex;
         private long size;
+        private long sentNanos;
 
         Request(int connectionIndex) {
             this.connectionIndex = connectionIndex;
@@ -101,8 +116,8 @@ final class ProduceQueue {
             TopicIdPartition partition = append.partition();
             ByteBuffer bytes = append.batch().bytes();
             if (size >= TARGET_REQUEST_SIZE
-                    || (bytes.remaining() > LARGE_BATCH_SIZE && listeners.size() > MAX_BATCHES_BEFORE_LARGE_BATCH)
-                    || listeners.putIfAbsent(partition.topicPartition(), append.listener()) != null) {
+                    || (bytes.remaining() > LARGE_BATCH_SIZE && appends.size() > MAX_BATCHES_BEFORE_LARGE_BATCH)
+                    || appends.putIfAbsent(partition.topicPartition(), append) != null) {
                 return false;
             }
             TopicProduceData topic = topics.get(partition.topicId());
@@ -120,7 +135,69 @@ final class ProduceQueue {
             return true;
         }
 
-        void send() {
+        /** Checks the leader epochs that {@link LogContinuity} requires, on the connection that the batches will use. */
+        void confirmLogsAndSend() {
+            if (brokers.isDisconnected(brokerId, connectionIndex)) {
+                connectedNanos.remove(connectionIndex);
+            }
+            Long openedNanos = connectedNanos.get(connectionIndex);
+            long nowNanos = eventLoop.getNanoTime();
+            List<Append> unconfirmed = appends.values().stream()
+                    .filter(append -> append.batch().producer().producerId() >= 0
+                            && (openedNanos == null || !append.continuity().isConfirmed(openedNanos, nowNanos)))
+                    .toList();
+            if (unconfirmed.isEmpty()) {
+                send();
+                return;
+            }
+            EpochEndQuery query = new EpochEndQuery();
+            unconfirmed.forEach(append -> query.addPartition(
+                    append.partition().topicPartition(), append.leaderEpoch(), append.leaderEpoch()));
+            brokers.<OffsetsForLeaderEpochResponse>send(
+                    brokerId,
+                    connectionIndex,
+                    query.toRequest(),
+                    response -> onEpochEnds(unconfirmed, EpochEndQuery.parseResponse(response)),
+                    this::rejectAllAppends);
+        }
+
+        private void onEpochEnds(List<Append> unconfirmed, Map<TopicPartition, EpochEndOffset> ends) {
+            if (brokers.isDisconnected(brokerId, connectionIndex)) {
+                rejectAllAppends(new DisconnectException("Broker " + brokerId + " closed the connection."));
+                return;
+            }
+            connectedNanos.putIfAbsent(connectionIndex, eventLoop.getNanoTime());
+            for (Append append : unconfirmed) {
+                TopicPartition partition = append.partition().topicPartition();
+                KafkaException error = append.continuity().checkEpochEnd(ends.get(partition));
+                if (error != null) {
+                    appends.remove(partition);
+                    brokers.getMetadata().requestUpdate(false);
+                    append.listener().onRejected(error);
+                }
+            }
+            if (appends.isEmpty()) {
+                releaseConnection();
+            } else {
+                Request confirmed = new Request(connectionIndex);
+                appends.values().forEach(confirmed::tryAdd);
+                confirmed.send();
+            }
+        }
+
+        private void rejectAllAppends(KafkaException error) {
+            unsentAppends.addAll(appends.values());
+            appends.clear();
+            onFailure(error);
+        }
+
+        private void releaseConnection() {
+            idleConnections.push(connectionIndex);
+            sendRequests();
+        }
+
+        private void send() {
+            sentNanos = eventLoop.getNanoTime();
             // The broker's timeout is the shorter one, so that it reports the partitions that did replicate.
             data.setAcks((short) -1).setTimeoutMs(brokers.getRequestTimeoutMs() / 2);
             brokers.send(brokerId, connectionIndex, ProduceRequest.builder(data), this::onResponse, this::onFailure);
@@ -132,22 +209,25 @@ final class ProduceQueue {
                 TopicProduceData requestedTopic = topics.get(topic.topicId());
                 String name = requestedTopic == null ? topic.name() : requestedTopic.name();
                 for (PartitionProduceResponse result : topic.partitionResponses()) {
-                    AppendListener listener = listeners.remove(new TopicPartition(name, result.index()));
-                    if (listener != null) {
-                        reportResult(result, listener);
+                    Append append = appends.remove(new TopicPartition(name, result.index()));
+                    if (append != null) {
+                        reportResult(result, append);
                     }
                 }
             }
-            listeners
-                    .values()
-                    .forEach(listener -> listener.onOutcomeUnknown(new KafkaException(
-                            "The produce response of broker " + brokerId + " omits the partition.")));
-            idleConnections.push(connectionIndex);
-            sendRequests();
+            appends.values()
+                    .forEach(append -> append.listener()
+                            .onOutcomeUnknown(new KafkaException(
+                                    "The produce response of broker " + brokerId + " omits the partition.")));
+            releaseConnection();
         }
 
-        private void reportResult(PartitionProduceResponse result, AppendListener listener) {
+        private void reportResult(PartitionProduceResponse result, Append append) {
+            AppendListener listener = append.listener();
             if (result.errorCode() == Errors.NONE.code()) {
+                append.continuity()
+                        .recordAppend(
+                                sentNanos, result.baseOffset() + append.batch().recordCount());
                 listener.onAppended(result.baseOffset());
                 return;
             }
@@ -161,11 +241,12 @@ final class ProduceQueue {
         }
 
         private void onFailure(KafkaException error) {
+            connectedNanos.remove(connectionIndex);
             idleConnections.add(connectionIndex);
             // Their partitions may have other leaders by now, and each request to this broker could take a timeout.
             List<Append> rejectedAppends = List.copyOf(unsentAppends);
             unsentAppends.clear();
-            listeners.values().forEach(listener -> listener.onOutcomeUnknown(error));
+            appends.values().forEach(append -> append.listener().onOutcomeUnknown(error));
             rejectedAppends.forEach(append -> append.listener().onRejected(error));
         }
     }

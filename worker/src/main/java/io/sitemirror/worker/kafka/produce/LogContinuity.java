@@ -1,0 +1,50 @@
+package io.sitemirror.worker.kafka.produce;
+
+import java.time.Duration;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InconsistentTopicIdException;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When one appender last had evidence that its log had lost nothing.
+ *
+ * <p>A produce request has no leader epoch, and a log that has lost a producer's state accepts any sequence. A log loses acknowledged records only when its leader restarts, which ends that leader's connections, or loses leadership uncleanly, which takes a broker session timeout. A batch therefore needs evidence that is both newer than its connection and recent. See {@code journal/fencing.md}.
+ */
+final class LogContinuity {
+    /** Below the default {@code broker.session.timeout.ms}. */
+    private static final long MAX_AGE_NANOS = Duration.ofSeconds(8).toNanos();
+
+    private boolean confirmed;
+    private long confirmedNanos;
+    private long endOffset;
+
+    boolean isConfirmed(long connectedNanos, long nowNanos) {
+        return confirmed && confirmedNanos - connectedNanos >= 0 && nowNanos - confirmedNanos < MAX_AGE_NANOS;
+    }
+
+    /** Notes that the batch that was sent at {@code sentNanos} was appended and ends before {@code newEndOffset}. */
+    void recordAppend(long sentNanos, long newEndOffset) {
+        confirmed = true;
+        confirmedNanos = sentNanos;
+        endOffset = newEndOffset;
+    }
+
+    /** Evaluates the end of the expected leader epoch. After an error, the appender's user must read the log again. */
+    @Nullable
+    KafkaException checkEpochEnd(@Nullable EpochEndOffset end) {
+        Errors error = end == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.forCode(end.errorCode());
+        if (end == null || error != Errors.NONE) {
+            return error.exception();
+        }
+        if (Math.max(0, end.endOffset()) >= endOffset) {
+            return null;
+        }
+        KafkaException failure = new InconsistentTopicIdException(
+                "The log ends at offset %d instead of %d in the same leader epoch, so its topic was recreated."
+                        .formatted(end.endOffset(), endOffset));
+        endOffset = 0;
+        return failure;
+    }
+}

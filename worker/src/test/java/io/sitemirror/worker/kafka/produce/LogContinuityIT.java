@@ -1,0 +1,105 @@
+package io.sitemirror.worker.kafka.produce;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.testing.EmbeddedKafka;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import kafka.server.BrokerServer;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.FencedLeaderEpochException;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.Test;
+
+class LogContinuityIT {
+    private static final TopicPartition PARTITION = new TopicPartition("north.orders", 0);
+
+    @Test
+    void rejectsBatchOfAnEarlierLeaderEpochAfterBrokerLostItsLog() throws Exception {
+        try (EmbeddedKafka kafka = new EmbeddedKafka(1, Map.of());
+                Admin admin = kafka.createAdmin();
+                KafkaEventLoop eventLoop = new KafkaClients(kafka.getClientProperties()).startEventLoop("continuity")) {
+            Uuid topicId = admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1)))
+                    .topicId(PARTITION.topic())
+                    .get();
+            StaleAppender appender = new StaleAppender(
+                    eventLoop,
+                    new ProduceQueue(eventLoop, 0),
+                    new TopicIdPartition(topicId, PARTITION),
+                    new LogContinuity());
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> appender.appendRecord(0).equals(0L));
+
+            restartWithEmptyLog(kafka.getCluster().brokers().get(0));
+            Object result = await().atMost(Duration.ofMinutes(1))
+                    .until(
+                            () -> appender.appendRecord(1),
+                            outcome -> outcome instanceof Long || outcome instanceof FencedLeaderEpochException);
+
+            assertThat(result).isInstanceOf(FencedLeaderEpochException.class);
+            assertThat(admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest()))
+                            .partitionResult(PARTITION)
+                            .get()
+                            .offset())
+                    .isZero();
+        }
+    }
+
+    /** Leaves what a power loss leaves of a log that was never flushed. */
+    private static void restartWithEmptyLog(BrokerServer broker) throws Exception {
+        broker.shutdown();
+        try (Stream<Path> files = Files.list(Path.of(broker.config().logDirs().get(0), PARTITION.toString()))) {
+            for (Path file :
+                    files.filter(path -> !path.endsWith("partition.metadata")).toList()) {
+                Files.delete(file);
+            }
+        }
+        broker.startup();
+    }
+
+    /** An appender whose metadata stays at leader epoch 0. */
+    private record StaleAppender(
+            KafkaEventLoop eventLoop, ProduceQueue queue, TopicIdPartition partition, LogContinuity continuity) {
+        /** Returns the base offset or the error. */
+        Object appendRecord(int sequence) throws Exception {
+            ProduceBatch.Builder batch =
+                    new ProduceBatch.Builder(new ProducerIdentity("", 7, (short) 0), sequence, "none", 100);
+            batch.addRecord(System.currentTimeMillis(), null, null, new Header[0]);
+            CompletableFuture<Object> result = new CompletableFuture<>();
+            eventLoop.execute(() ->
+                    queue.add(new ProduceQueue.Append(partition, 0, continuity, batch.build(), new AppendListener() {
+                        @Override
+                        public void onAppended(long baseOffset) {
+                            result.complete(baseOffset);
+                        }
+
+                        @Override
+                        public void onRejected(KafkaException error) {
+                            result.complete(error);
+                        }
+
+                        @Override
+                        public void onOutcomeUnknown(KafkaException error) {
+                            result.complete(error);
+                        }
+                    })));
+            return result.get(1, TimeUnit.MINUTES);
+        }
+    }
+}
