@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             SteadyBenchmark.class,
             PositionsBenchmark.class,
             TakeoverBenchmark.class,
-            DrainBenchmark.class
+            DrainBenchmark.class,
+            SuiteBenchmark.class
         })
 public final class BenchCommand {}

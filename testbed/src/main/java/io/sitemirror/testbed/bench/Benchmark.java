@@ -112,14 +112,16 @@ abstract class Benchmark implements Callable<Integer> {
         report.put("payload", options.load.getPayload());
         report.put("seed", Long.toString(options.load.getSeed()));
         experiment.startLoad(warmUp, report);
-        MeasurementWindow afterWarmUp = experiment.getChecker().startWindow();
-        report.putFinal("checkpoint_age_p50_s", () -> afterWarmUp.getCheckpointAgeMs(50) / 1e3);
-        report.putFinal("checkpoint_age_p99_s", () -> afterWarmUp.getCheckpointAgeMs(99) / 1e3);
-        boolean hasGroups = options.load.getGroupCount() > 0;
-        report.putFinal(
-                "checkpoint_age_max_s", () -> hasGroups ? afterWarmUp.getMaxCheckpointAgeMs() / 1e3 : Double.NaN);
-        report.putFinal(
-                "translation_error_max", () -> hasGroups ? (double) afterWarmUp.getMaxTranslationError() : Double.NaN);
+        putCheckpointFigures(experiment.getChecker().startWindow(), report);
         measure(experiment, report);
+    }
+
+    void putCheckpointFigures(MeasurementWindow window, Report report) {
+        report.putFinal("checkpoint_age_p50_s", () -> window.getCheckpointAgeMs(50) / 1e3);
+        report.putFinal("checkpoint_age_p99_s", () -> window.getCheckpointAgeMs(99) / 1e3);
+        boolean hasGroups = options.load.getGroupCount() > 0;
+        report.putFinal("checkpoint_age_max_s", () -> hasGroups ? window.getMaxCheckpointAgeMs() / 1e3 : Double.NaN);
+        report.putFinal(
+                "translation_error_max", () -> hasGroups ? (double) window.getMaxTranslationError() : Double.NaN);
     }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sitemirror.testbed.checker.MoveStatistics;
 import io.sitemirror.testbed.checker.Verdict;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,7 @@ public final class Report {
 
     private final Map<String, Supplier<JsonNode>> figures = new LinkedHashMap<>();
     private final Map<String, MoveStatistics> moves = new LinkedHashMap<>();
+    private final List<Report> sections = new ArrayList<>();
     private List<Verdict> verdicts = List.of();
     private boolean loadSustained;
     private @Nullable String error;
@@ -64,6 +66,14 @@ public final class Report {
         return isSuccessful() ? 0 : 1;
     }
 
+    /** Adds a nested object of figures. The load counts as sustained only if it was in every section. */
+    Report addSection(String name) {
+        Report section = new Report();
+        sections.add(section);
+        figures.put(name, section::toFiguresJson);
+        return section;
+    }
+
     void setVerdicts(List<Verdict> finalVerdicts) {
         verdicts = finalVerdicts;
     }
@@ -76,7 +86,11 @@ public final class Report {
         error = message;
     }
 
-    private ObjectNode toJson() {
+    private boolean isLoadSustained() {
+        return sections.isEmpty() ? loadSustained : sections.stream().allMatch(Report::isLoadSustained);
+    }
+
+    private ObjectNode toFiguresJson() {
         ObjectNode root = JSON.objectNode();
         figures.forEach((name, value) -> root.set(name, value.get()));
         moves.forEach((name, move) -> root.putObject(name)
@@ -85,7 +99,11 @@ public final class Report {
                 .put("repeat_count", move.getRepeatCount())
                 .put("stock_consumer_skip_count", move.getConsumerSkipCount())
                 .put("stock_consumer_repeat_count", move.getConsumerRepeatCount()));
-        root.put("load_sustained", loadSustained).put("promises_held", isSuccessful());
+        return root.put("load_sustained", isLoadSustained());
+    }
+
+    private ObjectNode toJson() {
+        ObjectNode root = toFiguresJson().put("promises_held", isSuccessful());
         if (error != null) {
             root.put("error", error);
         }
@@ -137,7 +155,7 @@ public final class Report {
             out.println("The scenario did not complete. " + error + ".");
             return;
         }
-        if (!loadSustained) {
+        if (!isLoadSustained()) {
             out.println("The load was NOT sustained, so the figures do not describe the requested load.");
         }
         out.println(isSuccessful() ? "Every exercised promise held." : "A promise was VIOLATED.");

@@ -29,6 +29,7 @@ public final class Workload implements AutoCloseable {
     private final List<Thread> threads = new ArrayList<>();
     private final List<Thread> producerThreads = new ArrayList<>();
     private final AtomicReference<@Nullable IllegalStateException> clientFailure = new AtomicReference<>();
+    private boolean lagProbesStarted;
 
     /** Connects to {@code bootstrapServers}, whose iteration order defines the site indexes. */
     public Workload(LoadOptions options, Map<String, String> bootstrapServers, RunClock clock) {
@@ -70,9 +71,12 @@ public final class Workload implements AutoCloseable {
         }
     }
 
-    /** Starts the readers that measure copy lag percentiles. */
+    /** Starts the readers that measure copy lag percentiles, unless they are running. */
     public void startLagProbes() {
-        startReaders(LogReader.Mode.LAG_PROBE);
+        if (!lagProbesStarted) {
+            lagProbesStarted = true;
+            startReaders(LogReader.Mode.LAG_PROBE);
+        }
     }
 
     public void startGroups() {
