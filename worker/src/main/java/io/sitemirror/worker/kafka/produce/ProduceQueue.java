@@ -18,7 +18,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
-import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -37,11 +36,6 @@ final class ProduceQueue {
     private static final int FIRST_CONNECTION_INDEX = 1;
     private static final int CONNECTION_COUNT = 4;
     private static final int TARGET_REQUEST_SIZE = 512 * 1024;
-
-    /** The JDK copies each part of a request into the first cached direct buffer that fits. A large batch behind many small ones finds the large buffers taken and adds another to the cache, so it starts a new request instead. */
-    private static final int LARGE_BATCH_SIZE = 64 * 1024;
-
-    private static final int MAX_BATCHES_BEFORE_LARGE_BATCH = 16;
 
     /** The errors that a broker returns only before it has appended. NOT_LEADER_OR_FOLLOWER is not one of them. */
     private static final Set<Errors> REJECTIONS = EnumSet.of(
@@ -100,7 +94,7 @@ final class ProduceQueue {
     }
 
     private final class Request {
-        private final ProduceRequestData data = new ProduceRequestData();
+        private final ContiguousProduceData data = new ContiguousProduceData();
         private final Map<Uuid, TopicProduceData> topics = new HashMap<>();
         private final Map<TopicPartition, Append> appends = new LinkedHashMap<>();
         private final int connectionIndex;
@@ -116,7 +110,6 @@ final class ProduceQueue {
             TopicIdPartition partition = append.partition();
             ByteBuffer bytes = append.batch().bytes();
             if (size >= TARGET_REQUEST_SIZE
-                    || (bytes.remaining() > LARGE_BATCH_SIZE && appends.size() > MAX_BATCHES_BEFORE_LARGE_BATCH)
                     || appends.putIfAbsent(partition.topicPartition(), append) != null) {
                 return false;
             }
@@ -204,6 +197,7 @@ final class ProduceQueue {
         }
 
         private void onResponse(ProduceResponse response) {
+            data.releaseBuffer();
             for (TopicProduceResponse topic : response.data().responses()) {
                 // From version 13, responses have topic IDs instead of names.
                 TopicProduceData requestedTopic = topics.get(topic.topicId());
@@ -242,6 +236,7 @@ final class ProduceQueue {
 
         private void onFailure(KafkaException error) {
             connectedNanos.remove(connectionIndex);
+            data.releaseBuffer();
             idleConnections.add(connectionIndex);
             // Their partitions may have other leaders by now, and each request to this broker could take a timeout.
             List<Append> rejectedAppends = List.copyOf(unsentAppends);

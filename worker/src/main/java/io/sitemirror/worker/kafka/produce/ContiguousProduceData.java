@@ -1,0 +1,45 @@
+package io.sitemirror.worker.kafka.produce;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.MessageSizeAccumulator;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.protocol.Writable;
+
+/**
+ * A produce request body that Kafka's codec serializes into one direct buffer.
+ *
+ * <p>Kafka would send two heap buffers per batch. The JDK stages each in a direct buffer of its own, and with TLS each
+ * costs a TLS record and a system call; see {@code journal/produce-batching.md}.
+ */
+final class ContiguousProduceData extends ProduceRequestData {
+    private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+    private int serializedSize;
+
+    @Override
+    public void addSize(MessageSizeAccumulator size, ObjectSerializationCache cache, short version) {
+        MessageSizeAccumulator bodySize = new MessageSizeAccumulator();
+        super.addSize(bodySize, cache, version);
+        serializedSize = bodySize.totalSize();
+        size.addZeroCopyBytes(serializedSize);
+    }
+
+    @Override
+    public void write(Writable writable, ObjectSerializationCache cache, short version) {
+        releaseBuffer();
+        buffer = ByteBufAllocator.DEFAULT.directBuffer(serializedSize);
+        ByteBuffer bytes = buffer.nioBuffer(0, serializedSize);
+        super.write(new ByteBufferAccessor(bytes.duplicate()), cache, version);
+        writable.writeByteBuffer(bytes);
+    }
+
+    /** Frees the serialized body, after the response has arrived or the connection has been closed. */
+    void releaseBuffer() {
+        buffer.release();
+        buffer = Unpooled.EMPTY_BUFFER;
+    }
+}
