@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 
-/** Cuts the payloads of one connection into frames, which share one zstd stream. */
+/** Cuts the payloads of one connection into frames, which share a zstd stream. */
 public final class FrameEncoder implements AutoCloseable {
     /** How much CPU a frame is worth; journal/frame-format.md has the measurements. */
     public enum Compression {
@@ -18,8 +18,12 @@ public final class FrameEncoder implements AutoCloseable {
 
     private static final int HEADER_SIZE = 4;
 
+    /** A stream ends before it exceeds its window, because zstd's match finder is slower once its buffer has wrapped. */
+    private static final int WINDOW_LOG = 21;
+
     private final ZstdCompressCtx context = new ZstdCompressCtx();
     private Compression streamCompression = Compression.NONE;
+    private int streamSize;
 
     /**
      * Reads the next frame's bytes from {@code payload} and returns the frame.
@@ -35,10 +39,11 @@ public final class FrameEncoder implements AutoCloseable {
             return rawFrame;
         }
         int encoding = FeedProtocol.ENCODING_ZSTD_CONTINUE;
-        if (compression != streamCompression) {
+        if (compression != streamCompression || streamSize + size > 1 << WINDOW_LOG) {
             startStream(compression);
             encoding = FeedProtocol.ENCODING_ZSTD_START;
         }
+        streamSize += size;
         ByteBuf frame = allocateFrame(flags | encoding, size, (int) Zstd.compressBound(size));
         ByteBuffer output = frame.nioBuffer(HEADER_SIZE, frame.writableBytes());
         int outputStart = output.position();
@@ -57,7 +62,9 @@ public final class FrameEncoder implements AutoCloseable {
 
     private void startStream(Compression compression) {
         streamCompression = compression;
+        streamSize = 0;
         context.reset();
+        context.setWindowLog(WINDOW_LOG);
         if (compression == Compression.FAST) {
             context.setLevel(1);
         } else {

@@ -109,8 +109,7 @@ final class ProduceQueue {
         boolean tryAdd(Append append) {
             TopicIdPartition partition = append.partition();
             ByteBuffer bytes = append.batch().bytes();
-            if (size >= TARGET_REQUEST_SIZE
-                    || appends.putIfAbsent(partition.topicPartition(), append) != null) {
+            if (size >= TARGET_REQUEST_SIZE || appends.putIfAbsent(partition.topicPartition(), append) != null) {
                 return false;
             }
             TopicProduceData topic = topics.get(partition.topicId());
