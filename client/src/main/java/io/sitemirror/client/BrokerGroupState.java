@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -19,6 +19,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** Accesses a group's state with the consumer's credentials. Each client is created on first use. Not thread-safe. */
 final class BrokerGroupState implements GroupState {
@@ -68,7 +69,7 @@ final class BrokerGroupState implements GroupState {
                 return records.iterator().next().offset();
             }
         }
-        throw new KafkaException("Read no record of " + partition + " from offset " + offset + " within " + TIMEOUT);
+        throw new TimeoutException("Read no record of " + partition + " from offset " + offset + " within " + TIMEOUT);
     }
 
     @Override
@@ -121,7 +122,8 @@ final class BrokerGroupState implements GroupState {
             return future.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             throw new InterruptException(e);
-        } catch (ExecutionException | TimeoutException e) {
+        } catch (java.util.concurrent.TimeoutException e) { throw new TimeoutException("An offset request for group '" + group + "' got no response within " + TIMEOUT, e);
+} catch (ExecutionException e) {
             throw e.getCause() instanceof KafkaException cause
                     ? cause
                     : new KafkaException("An offset request for group '" + group + "' failed", e);

@@ -12,6 +12,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.KafkaException;
 
 /**
  * Reads one group's {@link ClampedPosition}s at one site. It needs Read and Describe on {@link ClampedPosition#TOPIC}.
@@ -39,7 +40,7 @@ public final class PositionLookup implements AutoCloseable {
     /**
      * Returns the current positions by local partition. Each call reads only the records written since the last one.
      *
-     * @throws org.apache.kafka.common.KafkaException if the topic cannot be read to its end within {@code timeout}
+     * @throws KafkaException if the topic cannot be read to its end within {@code timeout}
      */
     public Map<TopicPartition, ClampedPosition> readPositions(Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -68,7 +69,7 @@ public final class PositionLookup implements AutoCloseable {
 
     private void applyRecord(ConsumerRecord<byte[], byte[]> record) {
         byte[] key = record.key();
-        if (Arrays.mismatch(key, keyPrefix) != keyPrefix.length) {
+        if (key == null || key.length < keyPrefix.length + Integer.BYTES || Arrays.mismatch(key, keyPrefix) != keyPrefix.length) {
             return;
         }
         TopicPartition partition = ClampedPosition.decodePartition(key, keyPrefix.length);

@@ -12,6 +12,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * Decides which fetched records a group has already processed. Not thread-safe.
@@ -30,6 +31,7 @@ final class ProcessedRecordFilter implements AutoCloseable {
     private static final class PartitionState {
         long nextOffset = -1;
         boolean dropping;
+long replayCheckDeadlineNanos;
         /** A failure prevented the evaluation of a jump, which therefore counts as a rewind. */
         boolean rewindPending;
     }
@@ -37,11 +39,13 @@ final class ProcessedRecordFilter implements AutoCloseable {
     private final Map<TopicPartition, PartitionState> partitions = new HashMap<>();
     private final GroupState group;
     private final LongSupplier nanoClock;
+private final Duration storeTimeout;
     private Map<TopicPartition, ClampedPosition> clampedPositions = Map.of();
     private long refreshDeadlineNanos;
     private long retryDeadlineNanos;
 
-    ProcessedRecordFilter(GroupState group, LongSupplier nanoClock) {
+    /** {@code storeTimeout} bounds the time for which the records after a rewind wait until it is stored. */
+ProcessedRecordFilter(GroupState group, LongSupplier nanoClock, Duration storeTimeout) { this.storeTimeout = storeTimeout;
         this.group = group;
         this.nanoClock = nanoClock;
         refreshDeadlineNanos = nanoClock.getAsLong();
@@ -58,7 +62,7 @@ final class ProcessedRecordFilter implements AutoCloseable {
         boolean jumped = first.offset() != state.nextOffset;
         if ((jumped || state.dropping || state.rewindPending) && !tryUpdateState(partition, state, first)) {
             state.dropping = false;
-            state.rewindPending |= jumped;
+            state.rewindPending |= jumped && findHeader(first).isPresent() && !storePossibleRewind(partition, state, first.offset());
         }
         state.nextOffset = records.get(records.size() - 1).offset() + 1;
         ClampedPosition position = state.dropping ? clampedPositions.get(partition) : null;
@@ -95,7 +99,30 @@ final class ProcessedRecordFilter implements AutoCloseable {
         }
     }
 
-    private boolean shouldDrop(
+    /** Stores a jump that could not be evaluated as a rewind, and returns false if that failed. Delivering first would let the consumer commit part of a replay and exit, after which its successor would drop the remainder. */
+private boolean storePossibleRewind(TopicPartition partition, PartitionState state, long recordOffset) {
+long deadlineNanos = nanoClock.getAsLong() + storeTimeout.toNanos();
+while (true) {
+try {
+if (!continuesWithoutSeek(partition, state, recordOffset)) {
+ClampedPosition position = clampedPositions.get(partition);
+group.writeReplayEnd(partition, position == null ? Long.MAX_VALUE : position.unclamped().offset()); }
+return true;
+} catch (KafkaException e) {
+if (!(e instanceof TimeoutException) || nanoClock.getAsLong() - deadlineNanos >= 0) {
+LOG.warn("Cannot store a possible seek to offset {} of {}", recordOffset, partition, e);
+return false; } } } }
+
+private boolean continuesWithoutSeek(TopicPartition partition, PartitionState state, long recordOffset) {
+return recordOffset > state.nextOffset && ((state.nextOffset >= 0 && isNextRecord(partition, state.nextOffset, recordOffset)) || group.readCommit(partition).filter(commit -> isNextRecord(partition, commit.offset(), recordOffset)).isPresent()); }
+
+/** Another consumer may have owned the partition in between, rewound it and returned to the same offset. */
+private boolean isReplayStored(TopicPartition partition, PartitionState state, long originOffset) {
+if (nanoClock.getAsLong() - state.replayCheckDeadlineNanos < 0) { return false; }
+state.replayCheckDeadlineNanos = nanoClock.getAsLong() + REFRESH_INTERVAL.toNanos();
+return originOffset < group.readReplayEnd(partition); }
+
+private boolean shouldDrop(
             TopicPartition partition, PartitionState state, ConsumerRecord<?, ?> first, long originOffset) {
         boolean jumped = first.offset() != state.nextOffset;
         if (nanoClock.getAsLong() - refreshDeadlineNanos >= 0 || (jumped && clampedPositions.containsKey(partition))) {
@@ -107,11 +134,14 @@ final class ProcessedRecordFilter implements AutoCloseable {
             return false;
         }
         boolean rewound = state.rewindPending || first.offset() < state.nextOffset;
-        if (!rewound && state.dropping && isNextRecord(partition, state.nextOffset, first.offset())) {
-            return true;
+        if (!rewound && state.dropping && isNextRecord(partition, state.nextOffset, first.offset())) { return !isReplayStored(partition, state, originOffset);
         }
         if (!rewound && resumesAtCommit(partition, position, first.offset())) {
-            return originOffset >= group.readReplayEnd(partition);
+            state.replayCheckDeadlineNanos = nanoClock.getAsLong() + REFRESH_INTERVAL.toNanos();
+long replayEnd = group.readReplayEnd(partition);
+// Without permission for this write, earlier consumers could not have stored their rewinds either.
+group.writeReplayEnd(partition, replayEnd);
+return originOffset >= replayEnd;
         }
         group.writeReplayEnd(partition, position.unclamped().offset());
         return false;
