@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -18,8 +17,8 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.InterruptException;
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Accesses a group's state with the consumer's credentials. Each client is created on first use. Not thread-safe. */
 final class BrokerGroupState implements GroupState {
@@ -122,8 +121,10 @@ final class BrokerGroupState implements GroupState {
             return future.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             throw new InterruptException(e);
-        } catch (java.util.concurrent.TimeoutException e) { throw new TimeoutException("An offset request for group '" + group + "' got no response within " + TIMEOUT, e);
-} catch (ExecutionException e) {
+        } catch (java.util.concurrent.TimeoutException e) {
+            throw new TimeoutException(
+                    "An offset request for group '" + group + "' got no response within " + TIMEOUT, e);
+        } catch (ExecutionException e) {
             throw e.getCause() instanceof KafkaException cause
                     ? cause
                     : new KafkaException("An offset request for group '" + group + "' failed", e);

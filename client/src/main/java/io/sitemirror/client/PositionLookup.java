@@ -9,10 +9,10 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.KafkaException;
 
 /**
  * Reads one group's {@link ClampedPosition}s at one site. It needs Read and Describe on {@link ClampedPosition#TOPIC}.
@@ -69,7 +69,9 @@ public final class PositionLookup implements AutoCloseable {
 
     private void applyRecord(ConsumerRecord<byte[], byte[]> record) {
         byte[] key = record.key();
-        if (key == null || key.length < keyPrefix.length + Integer.BYTES || Arrays.mismatch(key, keyPrefix) != keyPrefix.length) {
+        if (key == null
+                || key.length < keyPrefix.length + Integer.BYTES
+                || Arrays.mismatch(key, keyPrefix) != keyPrefix.length) {
             return;
         }
         TopicPartition partition = ClampedPosition.decodePartition(key, keyPrefix.length);

@@ -10,9 +10,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * Decides which fetched records a group has already processed. Not thread-safe.
@@ -31,7 +31,7 @@ final class ProcessedRecordFilter implements AutoCloseable {
     private static final class PartitionState {
         long nextOffset = -1;
         boolean dropping;
-long replayCheckDeadlineNanos;
+        long replayCheckDeadlineNanos;
         /** A failure prevented the evaluation of a jump, which therefore counts as a rewind. */
         boolean rewindPending;
     }
@@ -39,13 +39,14 @@ long replayCheckDeadlineNanos;
     private final Map<TopicPartition, PartitionState> partitions = new HashMap<>();
     private final GroupState group;
     private final LongSupplier nanoClock;
-private final Duration storeTimeout;
+    private final Duration storeTimeout;
     private Map<TopicPartition, ClampedPosition> clampedPositions = Map.of();
     private long refreshDeadlineNanos;
     private long retryDeadlineNanos;
 
     /** {@code storeTimeout} bounds the time for which the records after a rewind wait until it is stored. */
-ProcessedRecordFilter(GroupState group, LongSupplier nanoClock, Duration storeTimeout) { this.storeTimeout = storeTimeout;
+    ProcessedRecordFilter(GroupState group, LongSupplier nanoClock, Duration storeTimeout) {
+        this.storeTimeout = storeTimeout;
         this.group = group;
         this.nanoClock = nanoClock;
         refreshDeadlineNanos = nanoClock.getAsLong();
@@ -62,7 +63,8 @@ ProcessedRecordFilter(GroupState group, LongSupplier nanoClock, Duration storeTi
         boolean jumped = first.offset() != state.nextOffset;
         if ((jumped || state.dropping || state.rewindPending) && !tryUpdateState(partition, state, first)) {
             state.dropping = false;
-            state.rewindPending |= jumped && findHeader(first).isPresent() && !storePossibleRewind(partition, state, first.offset());
+            state.rewindPending |=
+                    jumped && findHeader(first).isPresent() && !storePossibleRewind(partition, state, first.offset());
         }
         state.nextOffset = records.get(records.size() - 1).offset() + 1;
         ClampedPosition position = state.dropping ? clampedPositions.get(partition) : null;
@@ -100,29 +102,46 @@ ProcessedRecordFilter(GroupState group, LongSupplier nanoClock, Duration storeTi
     }
 
     /** Stores a jump that could not be evaluated as a rewind, and returns false if that failed. Delivering first would let the consumer commit part of a replay and exit, after which its successor would drop the remainder. */
-private boolean storePossibleRewind(TopicPartition partition, PartitionState state, long recordOffset) {
-long deadlineNanos = nanoClock.getAsLong() + storeTimeout.toNanos();
-while (true) {
-try {
-if (!continuesWithoutSeek(partition, state, recordOffset)) {
-ClampedPosition position = clampedPositions.get(partition);
-group.writeReplayEnd(partition, position == null ? Long.MAX_VALUE : position.unclamped().offset()); }
-return true;
-} catch (KafkaException e) {
-if (!(e instanceof TimeoutException) || nanoClock.getAsLong() - deadlineNanos >= 0) {
-LOG.warn("Cannot store a possible seek to offset {} of {}", recordOffset, partition, e);
-return false; } } } }
+    private boolean storePossibleRewind(TopicPartition partition, PartitionState state, long recordOffset) {
+        long deadlineNanos = nanoClock.getAsLong() + storeTimeout.toNanos();
+        while (true) {
+            try {
+                if (!continuesWithoutSeek(partition, state, recordOffset)) {
+                    ClampedPosition position = clampedPositions.get(partition);
+                    group.writeReplayEnd(
+                            partition,
+                            position == null
+                                    ? Long.MAX_VALUE
+                                    : position.unclamped().offset());
+                }
+                return true;
+            } catch (KafkaException e) {
+                if (!(e instanceof TimeoutException) || nanoClock.getAsLong() - deadlineNanos >= 0) {
+                    LOG.warn("Cannot store a possible seek to offset {} of {}", recordOffset, partition, e);
+                    return false;
+                }
+            }
+        }
+    }
 
-private boolean continuesWithoutSeek(TopicPartition partition, PartitionState state, long recordOffset) {
-return recordOffset > state.nextOffset && ((state.nextOffset >= 0 && isNextRecord(partition, state.nextOffset, recordOffset)) || group.readCommit(partition).filter(commit -> isNextRecord(partition, commit.offset(), recordOffset)).isPresent()); }
+    private boolean continuesWithoutSeek(TopicPartition partition, PartitionState state, long recordOffset) {
+        return recordOffset > state.nextOffset
+                && ((state.nextOffset >= 0 && isNextRecord(partition, state.nextOffset, recordOffset))
+                        || group.readCommit(partition)
+                                .filter(commit -> isNextRecord(partition, commit.offset(), recordOffset))
+                                .isPresent());
+    }
 
-/** Another consumer may have owned the partition in between, rewound it and returned to the same offset. */
-private boolean isReplayStored(TopicPartition partition, PartitionState state, long originOffset) {
-if (nanoClock.getAsLong() - state.replayCheckDeadlineNanos < 0) { return false; }
-state.replayCheckDeadlineNanos = nanoClock.getAsLong() + REFRESH_INTERVAL.toNanos();
-return originOffset < group.readReplayEnd(partition); }
+    /** Another consumer may have owned the partition in between, rewound it and returned to the same offset. */
+    private boolean isReplayStored(TopicPartition partition, PartitionState state, long originOffset) {
+        if (nanoClock.getAsLong() - state.replayCheckDeadlineNanos < 0) {
+            return false;
+        }
+        state.replayCheckDeadlineNanos = nanoClock.getAsLong() + REFRESH_INTERVAL.toNanos();
+        return originOffset < group.readReplayEnd(partition);
+    }
 
-private boolean shouldDrop(
+    private boolean shouldDrop(
             TopicPartition partition, PartitionState state, ConsumerRecord<?, ?> first, long originOffset) {
         boolean jumped = first.offset() != state.nextOffset;
         if (nanoClock.getAsLong() - refreshDeadlineNanos >= 0 || (jumped && clampedPositions.containsKey(partition))) {
@@ -134,14 +153,15 @@ private boolean shouldDrop(
             return false;
         }
         boolean rewound = state.rewindPending || first.offset() < state.nextOffset;
-        if (!rewound && state.dropping && isNextRecord(partition, state.nextOffset, first.offset())) { return !isReplayStored(partition, state, originOffset);
+        if (!rewound && state.dropping && isNextRecord(partition, state.nextOffset, first.offset())) {
+            return !isReplayStored(partition, state, originOffset);
         }
         if (!rewound && resumesAtCommit(partition, position, first.offset())) {
             state.replayCheckDeadlineNanos = nanoClock.getAsLong() + REFRESH_INTERVAL.toNanos();
-long replayEnd = group.readReplayEnd(partition);
-// Without permission for this write, earlier consumers could not have stored their rewinds either.
-group.writeReplayEnd(partition, replayEnd);
-return originOffset >= replayEnd;
+            long replayEnd = group.readReplayEnd(partition);
+            // Without permission for this write, earlier consumers could not have stored their rewinds either.
+            group.writeReplayEnd(partition, replayEnd);
+            return originOffset >= replayEnd;
         }
         group.writeReplayEnd(partition, position.unclamped().offset());
         return false;

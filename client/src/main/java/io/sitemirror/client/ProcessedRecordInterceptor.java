@@ -1,5 +1,6 @@
 package io.sitemirror.client;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +12,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 
 /**
  * Drops the copied records that the consumer's group processed at another site before they arrived at this one. To use
@@ -30,16 +30,19 @@ public final class ProcessedRecordInterceptor<K, V> implements ConsumerIntercept
 
     private @Nullable ProcessedRecordFilter filter;
 
-/** Creates an interceptor that {@link #configure} activates. */
-public ProcessedRecordInterceptor() {}
+    /** Creates an interceptor that {@link #configure} activates. */
+    public ProcessedRecordInterceptor() {}
 
-ProcessedRecordInterceptor(ProcessedRecordFilter filter) { this.filter = filter; }
+    ProcessedRecordInterceptor(ProcessedRecordFilter filter) {
+        this.filter = filter;
+    }
 
     @Override
     public void configure(Map<String, ?> properties) {
         if (properties.get(ConsumerConfig.GROUP_ID_CONFIG) instanceof String group) {
             // Kafka's configuration parser also trims the group ID.
-            filter = new ProcessedRecordFilter(new BrokerGroupState(properties, group.trim()), System::nanoTime, getMaxPollInterval(properties));
+            filter = new ProcessedRecordFilter(
+                    new BrokerGroupState(properties, group.trim()), System::nanoTime, getMaxPollInterval(properties));
         }
     }
 
@@ -77,9 +80,12 @@ ProcessedRecordInterceptor(ProcessedRecordFilter filter) { this.filter = filter;
         }
     }
 
-/** After this time in one poll, a consumer has left its group and can no longer commit. */
-private static Duration getMaxPollInterval(Map<String, ?> properties) {
-String name = ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG;
-Object value = properties.containsKey(name) ? properties.get(name) : ConsumerConfig.configDef().defaultValues().get(name);
-return Duration.ofMillis(Long.parseLong(String.valueOf(value).strip())); }
+    /** After this time in one poll, a consumer has left its group and can no longer commit. */
+    private static Duration getMaxPollInterval(Map<String, ?> properties) {
+        String name = ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG;
+        Object value = properties.containsKey(name)
+                ? properties.get(name)
+                : ConsumerConfig.configDef().defaultValues().get(name);
+        return Duration.ofMillis(Long.parseLong(String.valueOf(value).strip()));
+    }
 }

@@ -2,22 +2,22 @@ package io.sitemirror.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.apache.kafka.common.errors.GroupAuthorizationException;
-import java.time.Duration;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 
 /** The copy has offsets 0 to 99. The group's position was clamped to 20, and it has processed the records below 80. */
 class ProcessedRecordFilterTest {
@@ -32,7 +32,9 @@ class ProcessedRecordFilterTest {
     private long replayEnd;
     private long nowNanos;
     private int lookupCount;
-    private boolean unavailable; private int writeTimeoutCount; private boolean writeDenied;
+    private boolean unavailable;
+    private int writeTimeoutCount;
+    private boolean writeDenied;
     private ProcessedRecordFilter filter;
 
     @BeforeEach
@@ -115,12 +117,16 @@ class ProcessedRecordFilterTest {
     }
 
     @Test
-    void deliversDuringAFailureAndStoresThePossibleRewindAfterIt() { unavailable = true; writeDenied = true;
+    void deliversDuringAFailureAndStoresThePossibleRewindAfterIt() {
+        unavailable = true;
+        writeDenied = true;
         assertThat(countDropped(19, 30)).isZero();
         assertThat(countDropped(30, 40)).isZero();
         assertThat(lookupCount).isEqualTo(1);
 
-        unavailable = false; writeDenied = false; nowNanos += ProcessedRecordFilter.FAILURE_BACKOFF.toNanos();
+        unavailable = false;
+        writeDenied = false;
+        nowNanos += ProcessedRecordFilter.FAILURE_BACKOFF.toNanos();
         assertThat(countDropped(40, 50)).isZero();
         assertThat(replayEnd).isEqualTo(UNCLAMPED.offset());
     }
@@ -137,56 +143,67 @@ class ProcessedRecordFilterTest {
     }
 
     @Test
-void storesASeekBeforeDeliveringDespiteTimeouts() {
-countDropped(20, 50);
-writeTimeoutCount = 3;
-assertReplaySurvivesRestart(); }
+    void storesASeekBeforeDeliveringDespiteTimeouts() {
+        countDropped(20, 50);
+        writeTimeoutCount = 3;
+        assertReplaySurvivesRestart();
+    }
 
-@Test
-void storesASeekWhileClampedPositionsAreUnreadable() {
-unavailable = true;
-assertReplaySurvivesRestart(); }
+    @Test
+    void storesASeekWhileClampedPositionsAreUnreadable() {
+        unavailable = true;
+        assertReplaySurvivesRestart();
+    }
 
-@Test
-void dropsNothingWithoutPermissionToStoreSeeks() {
-writeDenied = true;
-assertReplaySurvivesRestart(); }
+    @Test
+    void dropsNothingWithoutPermissionToStoreSeeks() {
+        writeDenied = true;
+        assertReplaySurvivesRestart();
+    }
 
-@Test
-void deliversAfterTheStoreTimeout() {
-writeTimeoutCount = Integer.MAX_VALUE;
+    @Test
+    void deliversAfterTheStoreTimeout() {
+        writeTimeoutCount = Integer.MAX_VALUE;
 
-assertThat(countDropped(10, 60)).isZero();
-assertThat(Duration.ofNanos(nowNanos)).isBetween(Duration.ofMinutes(5), Duration.ofMinutes(6)); }
+        assertThat(countDropped(10, 60)).isZero();
+        assertThat(Duration.ofNanos(nowNanos)).isBetween(Duration.ofMinutes(5), Duration.ofMinutes(6));
+    }
 
-@Test
-void stopsDroppingIfAnIntermediateOwnerRewoundAndReachedTheSameOffset() {
-countDropped(20, 50);
-ProcessedRecordFilter firstOwner = filter;
-restartConsumer();
-countDropped(10, 50);
-commitFetchPosition(50);
-filter = firstOwner;
-nowNanos += ProcessedRecordFilter.REFRESH_INTERVAL.toNanos();
+    @Test
+    void stopsDroppingIfAnIntermediateOwnerRewoundAndReachedTheSameOffset() {
+        countDropped(20, 50);
+        ProcessedRecordFilter firstOwner = filter;
+        restartConsumer();
+        countDropped(10, 50);
+        commitFetchPosition(50);
+        filter = firstOwner;
+        nowNanos += ProcessedRecordFilter.REFRESH_INTERVAL.toNanos();
 
-assertThat(countDropped(50, 100)).isZero(); }
+        assertThat(countDropped(50, 100)).isZero();
+    }
 
-@Test
-@SuppressWarnings("removal") // This test also runs with kafka-clients 3.9.
-void interceptorReturnsOnlyUnprocessedRecords() {
-try (var interceptor = new ProcessedRecordInterceptor<String, String>(filter)) {
-assertThat(interceptor.onConsume(new ConsumerRecords<>(Map.of(PARTITION, List.copyOf(log.subMap(20L, 82L).values()))))).extracting(ConsumerRecord::offset).containsExactly(80L, 81L); } }
+    @Test
+    @SuppressWarnings("removal") // This test also runs with kafka-clients 3.9.
+    void interceptorReturnsOnlyUnprocessedRecords() {
+        try (var interceptor = new ProcessedRecordInterceptor<String, String>(filter)) {
+            assertThat(interceptor.onConsume(new ConsumerRecords<>(
+                            Map.of(PARTITION, List.copyOf(log.subMap(20L, 82L).values())))))
+                    .extracting(ConsumerRecord::offset)
+                    .containsExactly(80L, 81L);
+        }
+    }
 
-private void assertReplaySurvivesRestart() {
-assertThat(countDropped(10, 60)).isZero();
-commitFetchPosition(60);
-unavailable = false;
-writeTimeoutCount = 0;
-restartConsumer();
+    private void assertReplaySurvivesRestart() {
+        assertThat(countDropped(10, 60)).isZero();
+        commitFetchPosition(60);
+        unavailable = false;
+        writeTimeoutCount = 0;
+        restartConsumer();
 
-assertThat(countDropped(60, 100)).isZero(); }
+        assertThat(countDropped(60, 100)).isZero();
+    }
 
-private int countDropped(long startOffset, long endOffset) {
+    private int countDropped(long startOffset, long endOffset) {
         return filter.countProcessedRecords(
                 PARTITION, List.copyOf(log.subMap(startOffset, endOffset).values()));
     }
@@ -232,9 +249,15 @@ private int countDropped(long startOffset, long endOffset) {
 
         @Override
         public void writeReplayEnd(TopicPartition partition, long originOffset) {
-            if (writeDenied) { throw new GroupAuthorizationException("The principal has only Describe"); }
-if (writeTimeoutCount > 0) { writeTimeoutCount--; nowNanos += Duration.ofSeconds(10).toNanos(); throw new TimeoutException("The coordinator is unavailable"); }
-replayEnd = originOffset;
+            if (writeDenied) {
+                throw new GroupAuthorizationException("The principal has only Describe");
+            }
+            if (writeTimeoutCount > 0) {
+                writeTimeoutCount--;
+                nowNanos += Duration.ofSeconds(10).toNanos();
+                throw new TimeoutException("The coordinator is unavailable");
+            }
+            replayEnd = originOffset;
         }
 
         @Override

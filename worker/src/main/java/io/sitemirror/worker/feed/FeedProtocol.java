@@ -27,6 +27,9 @@ public final class FeedProtocol {
     /** A payload buffer that has grown beyond this is not reused. */
     static final int MAX_RETAINED_BUFFER_SIZE = 4 << 20;
 
+    /** The largest offset that the offset syncs store. */
+    static final long MAX_OFFSET = 1L << 61;
+
     static final int MAX_WINDOW_LOG = 23;
 
     static final int ENCODING_RAW = 0;

@@ -186,8 +186,8 @@ final class InboundStream implements FeedSubscription {
     }
 
     private OriginPosition moveToPosition(FeedPosition next) throws ProtocolException {
-        long offset = PayloadReader.checkRange("offset", next.getOffset(), Long.MAX_VALUE);
-        position = new OriginPosition(topicId, next.getLeaderEpoch(), offset);
+        long offset = PayloadReader.checkRange("offset", next.getOffset(), FeedProtocol.MAX_OFFSET);
+        position = new OriginPosition(topicId, PayloadReader.checkLeaderEpoch(next.getLeaderEpoch()), offset);
         return position;
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.proto.FeedEvent;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -59,7 +60,7 @@ final class PayloadReader {
     private Block readBlock(long streamId, CodedInputStream input) throws IOException {
         blockCredit = FeedProtocol.BLOCK_OVERHEAD;
         long nextOffset = skipOffsets(0, readUnsigned(input));
-        int leaderEpoch = (int) readSigned(input);
+        int leaderEpoch = checkLeaderEpoch(readSigned(input));
         LogPosition start = new LogPosition(leaderEpoch, nextOffset);
         String codec =
                 FeedProtocol.CODECS.get((int) checkRange("codec", readUnsigned(input), FeedProtocol.CODECS.size() - 1));
@@ -67,7 +68,7 @@ final class PayloadReader {
         long tag = readUnsigned(input);
         while (tag != FeedProtocol.TAG_END_OF_LOG && tag != FeedProtocol.TAG_END_OF_BLOCK) {
             if (tag == FeedProtocol.TAG_LEADER_EPOCH) {
-                leaderEpoch = (int) readSigned(input);
+                leaderEpoch = checkLeaderEpoch(readSigned(input));
             } else if (tag == FeedProtocol.TAG_OFFSET_GAP) {
                 nextOffset = skipOffsets(nextOffset, readUnsigned(input));
             } else {
@@ -135,7 +136,14 @@ final class PayloadReader {
     }
 
     private static long skipOffsets(long offset, long count) throws ProtocolException {
-        return offset + checkRange("offset delta", count, Long.MAX_VALUE - offset);
+        return offset + checkRange("offset delta", count, FeedProtocol.MAX_OFFSET - offset);
+    }
+
+    /** An origin header with a lower epoch is invalid, so its record would count as another application's. */
+    static int checkLeaderEpoch(long leaderEpoch) throws ProtocolException {
+        return leaderEpoch == LogReader.UNKNOWN_EPOCH
+                ? LogReader.UNKNOWN_EPOCH
+                : (int) checkRange("leader epoch", leaderEpoch, Integer.MAX_VALUE);
     }
 
     static long checkRange(String name, long value, long maximum) throws ProtocolException {

@@ -16,12 +16,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Serializes the blocks and events of one connection. {@link PayloadReader} is its inverse. */
 public final class PayloadWriter {
+    /** Each connection and each append holds several copies of a record in transit, beside the credit window. */
+    private static final int HEAP_SIZE_PER_RECORD_SIZE = 32;
+
+    private final long maxRecordCredit;
     private ByteBuf buffer = Unpooled.buffer();
     private long previousTimestamp;
     private long previousValueSizeCode;
     private long nextOffset;
     private int leaderEpoch;
     private int blockCredit;
+
+    public PayloadWriter() {
+        this(Runtime.getRuntime().maxMemory());
+    }
+
+    PayloadWriter(long heapSize) {
+        maxRecordCredit = Math.min(FeedProtocol.MAX_RECORD_CREDIT, heapSize / HEAP_SIZE_PER_RECORD_SIZE);
+    }
 
     /** Returns the serialized bytes that have not been read yet. */
     public ByteBuf getPayload() {
@@ -56,7 +68,7 @@ public final class PayloadWriter {
     /**
      * Adds {@code record} to the current block.
      *
-     * @throws RecordTooLargeException without writing anything, above {@link FeedProtocol#MAX_RECORD_CREDIT}
+     * @throws RecordTooLargeException without writing anything, if the record exceeds the limit for this heap
      */
     public void writeRecord(LogRecord record, int recordLeaderEpoch) {
         if (record.offset() < nextOffset) {
@@ -120,10 +132,11 @@ public final class PayloadWriter {
     }
 
     private void checkRecordCredit(LogRecord record, long credit, int recordStart) {
-        if (credit > FeedProtocol.MAX_RECORD_CREDIT) {
+        if (credit > maxRecordCredit) {
             buffer.writerIndex(recordStart);
             throw new RecordTooLargeException("The record at offset " + record.offset() + " has at least " + credit
-                    + " bytes, above the limit of " + FeedProtocol.MAX_RECORD_CREDIT);
+                    + " bytes, above the limit of " + maxRecordCredit + ", which is 1/" + HEAP_SIZE_PER_RECORD_SIZE
+                    + " of the heap up to 100 MiB. Raise -Xmx at all sites.");
         }
     }
 

@@ -187,7 +187,7 @@ final class PartitionReader {
         }
 
         private void deliverHeaders(LogBatch batch) {
-            try (RecordIterator records = batch.records().get()) {
+            try (RecordIterator records = batch.openValidRecords()) {
                 for (LogRecord record = records.readNext();
                         record != null && record.offset() < endOffset;
                         record = records.readNext()) {

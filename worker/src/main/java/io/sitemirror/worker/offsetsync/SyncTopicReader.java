@@ -66,11 +66,12 @@ final class SyncTopicReader implements LogListener {
 
     @Override
     public void onChunk(LogChunk chunk) {
-        List<LogRecord> records = new ArrayList<>();
-        for (LogBatch batch : chunk.batches()) {
-            records.addAll(batch.readRecords());
+        if (chunk.batches().isEmpty()) {
+            recordListener.accept(List.of());
         }
-        recordListener.accept(records);
+        for (LogBatch batch : chunk.batches()) {
+            recordListener.accept(batch.readRecords());
+        }
         nextOffset = chunk.nextPosition().offset();
         releaseWaiters();
     }

@@ -13,10 +13,19 @@ import org.apache.kafka.common.config.TopicConfig;
 record CopySettings(RemoteTopic topic, boolean paused, StartPosition start, long retentionMs) {
     static CopySettings create(RemoteTopic topic, boolean paused, StartPosition start) {
         Map<String, String> configs = topic.origin().configs();
-        long retentionMs = Long.parseLong(configs.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1"));
+        long retentionMs = parseRetention(configs.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1"));
         boolean deletes = configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE)
                 .contains(TopicConfig.CLEANUP_POLICY_DELETE);
         return new CopySettings(topic, paused, start, deletes && retentionMs >= 0 ? retentionMs : Long.MAX_VALUE);
+    }
+
+    /** The value comes from another site and stays in the catalog, so an exception would recur at each start. */
+    private static long parseRetention(String value) {
+        try {
+            return Long.parseLong(value.strip());
+        } catch (NumberFormatException e) {
+            return -1;
+        }
     }
 
     /** Returns whether records of {@code partition} should be requested from the origin. */

@@ -37,7 +37,7 @@ final class LogTail {
             addProducer(batch);
             return;
         }
-        try (RecordIterator records = batch.records().get()) {
+        try (RecordIterator records = batch.openValidRecords()) {
             LogRecord record = records.readNext();
             if (record == null) {
                 addProducer(batch);

@@ -10,6 +10,8 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.net.ProtocolException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,10 @@ final class FrameSender {
 
     private static final int MAX_FRAMES_PER_SLICE = 16;
 
+    /** Each partly sent batch holds a decompressor, whose window can have several MiB outside the heap. */
+    static final int MAX_OPEN_BATCH_COUNT = 8;
+
+    private final Set<OutboundStream> streamsWithOpenBatch = new LinkedHashSet<>();
     private final FairQueue<OutboundStream> readyStreams = new FairQueue<>();
     private final PayloadWriter writer = new PayloadWriter();
     private final FrameEncoder encoder = new FrameEncoder();
@@ -70,6 +76,7 @@ final class FrameSender {
 
     void removeStream(OutboundStream stream) {
         readyStreams.remove(stream);
+        streamsWithOpenBatch.remove(stream);
     }
 
     void requestHeartbeat() {
@@ -127,14 +134,28 @@ final class FrameSender {
         }
     }
 
+    private OutboundStream takeNextStream() {
+        if (streamsWithOpenBatch.size() < MAX_OPEN_BATCH_COUNT) {
+            return readyStreams.takeNext();
+        }
+        OutboundStream stream = streamsWithOpenBatch.iterator().next();
+        readyStreams.remove(stream);
+        return stream;
+    }
+
     private void writePayload() {
         writer.beginPayload();
         compression.beginPayload();
         ByteBuf payload = writer.getPayload();
         while (canWriteBlock() && payload.readableBytes() < FULL_PAYLOAD_SIZE) {
-            OutboundStream stream = readyStreams.takeNext();
+            OutboundStream stream = takeNextStream();
             int previousSize = payload.readableBytes();
             sentCredit += stream.writeNext(writer);
+            if (stream.hasOpenBatch()) {
+                streamsWithOpenBatch.add(stream);
+            } else {
+                streamsWithOpenBatch.remove(stream);
+            }
             compression.addBlock(stream.getTopic(), payload.readableBytes() - previousSize);
         }
         if (heartbeatDue) {

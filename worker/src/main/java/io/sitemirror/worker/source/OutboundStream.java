@@ -138,6 +138,10 @@ final class OutboundStream implements LogListener {
         return credit;
     }
 
+    boolean hasOpenBatch() {
+        return buffer.hasOpenBatch();
+    }
+
     void resumeFetching() {
         if (cursor != null) {
             state = State.FETCHING;

@@ -47,6 +47,10 @@ final class StreamBuffer {
         return entries.isEmpty();
     }
 
+    boolean hasOpenBatch() {
+        return openRecords != null;
+    }
+
     /** Returns the estimated heap size of the buffered chunks. */
     long getSize() {
         return size;

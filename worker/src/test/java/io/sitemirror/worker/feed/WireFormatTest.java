@@ -104,6 +104,31 @@ class WireFormatTest {
         assertThat(writer.getBlockPosition()).isEqualTo(new LogPosition(2, 7));
     }
 
+    @Example
+    void limitsRecordsToAFractionOfTheHeap() {
+        PayloadWriter writer = new PayloadWriter(32 << 20);
+        writer.beginBlock(1, new LogPosition(0, 0), "none");
+        writer.writeRecord(new LogRecord(0, 0, null, ByteBuffer.allocate(1_000_000), new Header[0]), 0);
+
+        assertThatThrownBy(() ->
+                        writer.writeRecord(new LogRecord(1, 0, null, ByteBuffer.allocate(1 << 20), new Header[0]), 0))
+                .isInstanceOf(RecordTooLargeException.class)
+                .hasMessageContaining("-Xmx");
+    }
+
+    @Example
+    void refusesPositionsThatCannotBeStored() {
+        assertRefused(encodeEmptyBlock(new LogPosition(-2, 0)), "leader epoch");
+        assertRefused(encodeEmptyBlock(new LogPosition(0, Long.MAX_VALUE)), "offset");
+    }
+
+    private static List<byte[]> encodeEmptyBlock(LogPosition position) {
+        PayloadWriter writer = new PayloadWriter();
+        writer.beginBlock(1, position, "none");
+        writer.endBlock(position, 0);
+        return encodeFrames(writer.getPayload());
+    }
+
     private static void assertRefused(List<byte[]> frames, String expectedMessage) {
         assertThatThrownBy(() -> decodeFrames(frames))
                 .isInstanceOf(ProtocolException.class)

@@ -250,9 +250,13 @@ final class TranslationSimulation {
         for (Query<OriginPosition> query : originQueries) {
             assertThat(query.result).as("%s", query).isNotNull();
             int lastPassedNumber = history.findLastReadNumber(query.result);
-checkSplit(records.get(query.partition), query.argument, lastPassedNumber, true, query);
-// A lost tail counts here: a position that passes it would skip it in another site's copy.
-assertThat(records.get(query.partition).tailMap((long) query.argument).values()).as("unread record before the position: %s", query).allMatch(number -> number > lastPassedNumber);
+            checkSplit(records.get(query.partition), query.argument, lastPassedNumber, true, query);
+            // A lost tail counts here: a position that passes it would skip it in another site's copy.
+            assertThat(records.get(query.partition)
+                            .tailMap((long) query.argument)
+                            .values())
+                    .as("unread record before the position: %s", query)
+                    .allMatch(number -> number > lastPassedNumber);
         }
         originQueries.clear();
     }

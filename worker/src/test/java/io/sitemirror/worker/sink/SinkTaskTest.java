@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
@@ -12,9 +13,12 @@ import io.sitemirror.worker.sink.SinkFixture.Worker;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -132,6 +136,16 @@ class SinkTaskTest {
         assertThat(fixture.problems.getProblems())
                 .extracting(Problem::kind)
                 .containsOnly(PartitionProblems.ORIGIN_RECREATED);
+    }
+
+    @Test
+    void treatsMalformedRetentionOfOriginAsUnlimited() {
+        OriginTopic topic =
+                new OriginTopic("north", "orders", origin.getTopicId(), 1, Map.of("retention.ms", "1 week"));
+        RemoteTopic copy = new RemoteTopic(topic, SinkFixture.COPY, origin.getTopicId(), 1, 1_000, true);
+
+        assertThat(CopySettings.create(copy, false, StartPosition.EARLIEST).retentionMs())
+                .isEqualTo(Long.MAX_VALUE);
     }
 
     @Test

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.source.DataLaneFixture.Subscriber;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -23,6 +26,8 @@ class FlowControlTest {
     private final DataLaneFixture lane =
             new DataLaneFixture(random, reader -> new InterceptingReader(reader, this::interceptChunk));
     private long fetchedBytes;
+    private int openBatchCount;
+    private int maxOpenBatchCount;
     private long invalidOffset = -1;
 
     @AfterEach
@@ -121,6 +126,47 @@ class FlowControlTest {
         assertThat(lane.problems.getProblems()).isEmpty();
     }
 
+    @Test
+    void boundsOpenDecompressorsIfBatchesAreHighlyCompressed() {
+        List<Subscriber> subscribers = subscribeAll("orders", 60);
+        for (int index = 0; index < 60; index++) {
+            subscribers.get(index).blocked = true;
+            lane.getLog("orders", index)
+                    .appendRecords(Collections.nCopies(
+                            100, DataLaneFixture.createRecord(0, VALUE).get(0)));
+        }
+        lane.advanceMillis(5000);
+
+        subscribers.forEach(Subscriber::unblock);
+        lane.advanceMillis(5000);
+
+        assertThat(countRecords(subscribers)).isEqualTo(6000);
+        assertThat(maxOpenBatchCount).isEqualTo(FrameSender.MAX_OPEN_BATCH_COUNT);
+    }
+
+    /** Gives a batch of several records a small stored size, and counts its open iterators. */
+    private LogBatch compressBatch(LogBatch batch) {
+        if (batch.baseOffset() == batch.lastOffset()) {
+            return batch;
+        }
+        return new LogBatch(
+                batch.baseOffset(), batch.lastOffset(), 0, -1, (short) -1, batch.kind(), "zstd", 1000, () -> {
+                    RecordIterator records = batch.records().get();
+                    maxOpenBatchCount = Math.max(maxOpenBatchCount, ++openBatchCount);
+                    return new RecordIterator() {
+                        @Override
+                        public LogRecord readNext() {
+                            return records.readNext();
+                        }
+
+                        @Override
+                        public void close() {
+                            openBatchCount--;
+                        }
+                    };
+                });
+    }
+
     private static long countRecords(List<Subscriber> subscribers) {
         return subscribers.stream()
                 .mapToLong(subscriber -> subscriber.timestamps.size())
@@ -140,7 +186,7 @@ class FlowControlTest {
                 invalidOffset, invalidOffset, 0, -1, (short) -1, LogBatch.Kind.NON_TRANSACTIONAL, "gzip", 1, () -> {
                     throw new InvalidRecordException("Injected");
                 });
-        chunk.batches().replaceAll(batch -> batch.baseOffset() == invalidOffset ? invalidBatch : batch);
+        chunk.batches().replaceAll(batch -> batch.baseOffset() == invalidOffset ? invalidBatch : compressBatch(batch));
         return chunk;
     }
 }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The checksummed batches that one fetch returned for one partition. */
 final class FetchedPartition {
+    /** Above every record that is copied. A broker limits only the compressed size, and 1 MB can decode to 2 GB. */
+    private static final int MAX_RECORD_SIZE = 101 << 20;
+
     private final PartitionData data;
     private final LogPosition fetchPosition;
     private final List<LogBatch> batches = new ArrayList<>();
@@ -116,7 +119,7 @@ final class FetchedPartition {
             records = () -> new BatchIterator(
                     MemoryRecords.readableRecords(ByteBuffer.wrap(bytes))
                             .firstBatch()
-                            .streamingIterator(buffers),
+                            .streamingIterator(buffers, MAX_RECORD_SIZE),
                     firstOffset);
         }
         batches.add(new LogBatch(

@@ -3,6 +3,7 @@ package io.sitemirror.worker.kafka.fetch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.apache.kafka.common.record.internal.DefaultRecord;
 
 /**
  * A record batch whose records are decoded on demand.
@@ -24,6 +25,9 @@ public record LogBatch(
         String codec,
         int size,
         Supplier<RecordIterator> records) {
+    private static final int MAX_DECODED_SIZE = 64 << 20;
+    private static final int OBJECT_OVERHEAD = 160;
+
     /** The role of a batch in transactions. */
     public enum Kind {
         NON_TRANSACTIONAL,
@@ -36,12 +40,22 @@ public record LogBatch(
         return kind == Kind.COMMIT_MARKER || kind == Kind.ABORT_MARKER;
     }
 
-    /** Decompresses all records at once. */
+    /** Opens an iterator that ends at the first undecodable record, which only another application can have written. */
+    public RecordIterator openValidRecords() {
+        return new ValidRecordIterator(this);
+    }
+
+    /** Decompresses the valid records of an internal topic's batch at once, up to a size that only foreign ones reach. */
     public List<LogRecord> readRecords() {
         List<LogRecord> result = new ArrayList<>();
-        try (RecordIterator iterator = records.get()) {
-            for (LogRecord record = iterator.readNext(); record != null; record = iterator.readNext()) {
+        long decodedSize = 0;
+        try (RecordIterator iterator = openValidRecords()) {
+            for (LogRecord record = iterator.readNext();
+                    record != null && decodedSize < MAX_DECODED_SIZE;
+                    record = iterator.readNext()) {
                 result.add(record);
+                decodedSize += OBJECT_OVERHEAD * (1L + record.headers().length)
+                        + DefaultRecord.sizeInBytes(0, 0, record.key(), record.value(), record.headers());
             }
         }
         return result;
