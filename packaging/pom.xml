@@ -17,6 +17,12 @@
       <artifactId>sitemirror-worker</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.sitemirror</groupId>
+      <artifactId>sitemirror-testbed</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -3,7 +3,6 @@ package io.sitemirror.packaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.cli.Main;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
@@ -13,32 +12,21 @@ import picocli.CommandLine;
 
 /** Runs the extracted release outside the checkout, through a symbolic link and from a path that contains a space. */
 class ReleaseArchiveIT {
-    private static final String RELEASE_NAME = System.getProperty("release.name");
-    private static final Path RELEASE_DIRECTORY = Path.of("install directory", RELEASE_NAME);
-
     @TempDir
     static Path workingDirectory;
 
+    private static Release release;
+
     @BeforeAll
     static void extractArchive() throws Exception {
-        Path parent = Files.createDirectory(workingDirectory.resolve(RELEASE_DIRECTORY.getParent()));
-        runProgram(
-                0,
-                "tar",
-                "-xzf",
-                Path.of("target", RELEASE_NAME + ".tar.gz").toAbsolutePath().toString(),
-                "-C",
-                parent.toString());
-        Files.createSymbolicLink(workingDirectory.resolve("sitemirror"), RELEASE_DIRECTORY.resolve("bin/sitemirror"));
+        release = Release.extractInto(workingDirectory);
+        Files.createSymbolicLink(
+                workingDirectory.resolve("sitemirror"), workingDirectory.relativize(release.getLauncher()));
     }
 
     @Test
     void containsNoKafkaJarExceptTheClient() {
-        assertThat(workingDirectory
-                        .resolve(RELEASE_DIRECTORY)
-                        .resolve("lib")
-                        .toFile()
-                        .list())
+        assertThat(release.home().resolve("lib").toFile().list())
                 .filteredOn(name -> name.matches(".*(kafka|scala|testbed).*"))
                 .singleElement()
                 .asString()
@@ -72,12 +60,6 @@ class ReleaseArchiveIT {
     }
 
     private static String runProgram(int expectedExitCode, String... command) throws Exception {
-        Process process = new ProcessBuilder(command)
-                .directory(workingDirectory.toFile())
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
-        return output;
+        return Release.runProgram(workingDirectory, expectedExitCode, command);
     }
 }

@@ -88,11 +88,15 @@ record BrokerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
                             local ? ports.getMainPort(node) : ports.getRemoteListenerPort(node, clientSite)));
             advertisedListeners.add(prefix + getAdvertisedAddress(node, clientSite));
         }
+        List<String> directListeners = new ArrayList<>();
         if (controller) {
-            String listener = "CONTROLLER://" + PortLayout.formatAddress(ports.getPeerPort(node));
-            listeners.add(listener);
-            advertisedListeners.add(listener);
+            directListeners.add("CONTROLLER://" + PortLayout.formatAddress(ports.getPeerPort(node)));
         }
+        if (ports.hasSecureListener()) {
+            directListeners.add("SECURE://" + PortLayout.formatAddress(ports.getSecureListenerPort(node)));
+        }
+        listeners.addAll(directListeners);
+        advertisedListeners.addAll(directListeners);
         properties.put("listeners", String.join(",", listeners));
         properties.put("advertised.listeners", String.join(",", advertisedListeners));
     }

@@ -44,8 +44,16 @@ record PortLayout(TestbedOptions options, int basePort) {
         return getProxyPort(broker, remoteSite) + 2;
     }
 
+    boolean hasSecureListener() {
+        return options.brokerProperties().keySet().stream().anyMatch(name -> name.startsWith("listener.name.secure."));
+    }
+
+    int getSecureListenerPort(Node broker) {
+        return getMainPort(broker) + getPortsPerBroker() - 1;
+    }
+
     private int getPortsPerBroker() {
-        return options.replicator().isMirrorMaker() ? 6 : 2;
+        return (options.replicator().isMirrorMaker() ? 6 : 2) + (hasSecureListener() ? 1 : 0);
     }
 
     private int getPortsPerSite() {

@@ -9,6 +9,9 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.ConfigKey;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.config.types.Password;
+import org.apache.kafka.common.security.JaasContext;
 
 /** Validates pass-through properties against the definitions in kafka-clients. */
 final class KafkaProperties {
@@ -28,6 +31,9 @@ final class KafkaProperties {
 
     /** Throws {@link IllegalArgumentException} if Kafka defines {@code name} and rejects {@code value}. */
     static void validate(String name, String value) {
+        if (name.equals(SaslConfigs.SASL_JAAS_CONFIG)) {
+            validateJaasConfig(value);
+        }
         ConfigKey definition = DEFINITIONS.get(name);
         if (definition == null) {
             return;
@@ -39,6 +45,16 @@ final class KafkaProperties {
             }
         } catch (ConfigException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
+        }
+    }
+
+    /** Kafka's own message for a syntax error quotes the token at which parsing stopped, which can be part of a password. */
+    private static void validateJaasConfig(String value) {
+        try {
+            JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(value)));
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "expected one allowed login module, as in 'CLASS required name=\"value\";', with \\ before each \" and \\ inside a value");
         }
     }
 }

@@ -1,0 +1,244 @@
+package io.sitemirror.packaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sitemirror.testbed.launcher.JvmProfile;
+import io.sitemirror.testbed.launcher.Replicator;
+import io.sitemirror.testbed.launcher.Testbed;
+import io.sitemirror.testbed.launcher.TestbedOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.yaml.snakeyaml.Yaml;
+
+/**
+ * A new operator's path against three clusters with TLS, SASL and an authorizer. The certificate commands, the
+ * configuration and the ACLs are read from the release's documents.
+ */
+class SecuredDeploymentIT {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final List<SecuredSite> sites = new ArrayList<>();
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private Path directory;
+
+    private Release release;
+    private Testbed testbed;
+    private SecuredSite north;
+    private SecuredSite east;
+    private SecuredSite harbor;
+
+    @BeforeEach
+    void startClusters() throws Exception {
+        assumeTrue(
+                System.getenv("CI") != null
+                        || !Release.runProgram(directory, 0, "sh", "-c", "command -v openssl || true")
+                                .isEmpty(),
+                "openssl is not installed");
+        release = Release.extractInto(directory);
+        Release.runProgram(directory, 0, "sh", "-ec", release.readExample("install.md", "sh") + """
+                openssl req -x509 $key_options -subj /CN=broker -addext subjectAltName=IP:127.0.0.1 -keyout broker.pem -out kafka-ca.pem
+                cat kafka-ca.pem >> broker.pem
+                """);
+        testbed = Testbed.start(TestbedOptions.builder(directory.resolve("testbed"))
+                .replicator(Replicator.NONE)
+                .jvmProfile(JvmProfile.SMALL)
+                .brokerVersion(Testbed.EAST, TestbedOptions.OLDEST_BROKER_VERSION)
+                .brokerProperty("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
+                .brokerProperty("super.users", "User:ANONYMOUS")
+                .brokerProperty("listener.name.secure.ssl.keystore.type", "PEM")
+                .brokerProperty(
+                        "listener.name.secure.ssl.keystore.location",
+                        directory.resolve("broker.pem").toString())
+                .brokerProperty("listener.name.secure.sasl.enabled.mechanisms", "PLAIN,SCRAM-SHA-512")
+                .brokerProperty(
+                        "listener.name.secure.scram-sha-512.sasl.jaas.config",
+                        ScramLoginModule.class.getName() + " required;")
+                .brokerProperty(
+                        "listener.name.secure.plain.sasl.jaas.config",
+                        PlainLoginModule.class.getName() + " required user_sitemirror=\"secret-of-harbor\";")
+                .build());
+        // The testbed starts no workers, so their reserved ports are free.
+        for (String site : Testbed.SITES) {
+            sites.add(new SecuredSite(
+                    release,
+                    directory.resolve(site),
+                    testbed.getBootstrapServers(site),
+                    testbed.getWorkerHttpUri(site, 0).getPort()));
+        }
+        north = sites.get(0);
+        east = sites.get(1);
+        harbor = sites.get(2);
+    }
+
+    @AfterEach
+    void stopClusters() {
+        sites.forEach(SecuredSite::close);
+        if (testbed != null) {
+            testbed.close();
+        }
+    }
+
+    @Test
+    void mirrorsWithDocumentedAclsWhileSitesAreAddedAndRemoved() throws Exception {
+        north.admin
+                .createTopics(List.of(new NewTopic("orders", 1, (short) 1)))
+                .all()
+                .get();
+        sendOrders(north, 0, 10);
+        writeConfig(north, east);
+        checkBeforeFirstStart();
+
+        north.startWorker();
+        east.startWorker();
+        waitUntilVerified(east, north, 10);
+        north.admin
+                .alterConsumerGroupOffsets("billing", Map.of(new TopicPartition("orders", 0), new OffsetAndMetadata(4)))
+                .all()
+                .get();
+        waitUntil(() -> assertThat(east.runCommand(0, "positions", "--group=billing"))
+                .containsPattern("north.orders +0 +north +4 +\\d+ +exact"));
+        changeTopic();
+
+        writeConfig(north, east, harbor);
+        harbor.startWorker();
+        sendOrders(harbor, 0, 3);
+        waitUntilVerified(harbor, north, 15);
+        waitUntilVerified(north, harbor, 3);
+        for (SecuredSite site : sites) {
+            waitUntil(() -> assertThat(site.runCommand(0, "status"))
+                    .contains("No problems.")
+                    .doesNotContain("not imported"));
+        }
+
+        assertThat(harbor.stopWorker()).contains("Worker stopped").doesNotContain(harbor.password);
+        writeConfig(north, east);
+        waitUntil(() -> assertThat(north.runCommand(0, "status"))
+                .contains("No problems.")
+                .doesNotContain("harbor"));
+        sendOrders(north, 0, 1);
+        waitUntilVerified(east, north, 16);
+        assertThat(east.admin.listTopics().names().get()).doesNotContain("north.harbor.orders");
+        assertThat(north.stopWorker()).doesNotContain(north.password).doesNotContainIgnoringCase("authoriz");
+    }
+
+    private void checkBeforeFirstStart() throws Exception {
+        north.writeFile("kafka-password", "wrong-password");
+        assertThat(north.runCommand(1, "check"))
+                .contains("Authentication failed")
+                .doesNotContain("wrong-password");
+        north.writeFile("kafka-password", "unescaped\"quote-in-password");
+        assertThat(north.runCommand(2, "check")).contains("sasl.jaas.config").doesNotContain("quote-in-password");
+        north.writeFile("kafka-password", north.password);
+        assertThat(north.runCommand(1, "check"))
+                .contains(
+                        "lacks CREATE on topic prefix __sitemirror., east.",
+                        "lacks READ on topic __consumer_offsets",
+                        "lacks WRITE on transactional ID prefix",
+                        "lacks READ on group *");
+        for (SecuredSite site : sites) {
+            site.grantDocumentedAcls(List.of("orders"), Testbed.SITES);
+        }
+        assertThat(north.runCommand(0, "check"))
+                .contains(
+                        "OK      permissions",
+                        "WARNING replication factor",
+                        "WARNING min.insync.replicas",
+                        "WARNING flush.messages",
+                        "OK      unclean election",
+                        "OK      retention.bytes");
+    }
+
+    private void changeTopic() throws Exception {
+        north.admin
+                .createPartitions(Map.of("orders", NewPartitions.increaseTo(2)))
+                .all()
+                .get();
+        north.admin
+                .incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.TOPIC, "orders"),
+                        List.of(new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), AlterConfigOp.OpType.SET))))
+                .all()
+                .get();
+        sendOrders(north, 1, 5);
+        waitUntilVerified(east, north, 15);
+        ConfigResource copy = new ConfigResource(ConfigResource.Type.TOPIC, "north.orders");
+        waitUntil(() -> assertThat(east.admin
+                        .describeConfigs(List.of(copy))
+                        .all()
+                        .get()
+                        .get(copy)
+                        .get("retention.ms")
+                        .value())
+                .isEqualTo("-1"));
+    }
+
+    /** Writes the same file at every site. Harbor uses PLAIN; the others use the example's SCRAM. */
+    private void writeConfig(SecuredSite... configuredSites) throws Exception {
+        JsonNode example = JSON.valueToTree(new Yaml().load(release.readExample("security.md", "yaml")));
+        ObjectNode config = JSON.valueToTree(new Yaml().load(release.readExample("configuration.md", "yaml")));
+        ObjectNode sections = config.putObject("sites");
+        for (SecuredSite site : configuredSites) {
+            sections.set(site.name, site.createConfigSection((ObjectNode) example.at("/sites/north")));
+        }
+        if (sections.has(harbor.name)) {
+            sections.withObjectProperty(harbor.name)
+                    .put("sasl.mechanism", "PLAIN")
+                    .put(
+                            "sasl.jaas.config",
+                            example.at("/sites/north/sasl.jaas.config").asText().replace("scram.Scram", "plain.Plain"));
+        } else {
+            config.remove("links");
+        }
+        for (SecuredSite site : configuredSites) {
+            site.writeFile("sitemirror.yaml", config.toPrettyString());
+        }
+    }
+
+    private void sendOrders(SecuredSite site, int partition, int count) throws Exception {
+        try (KafkaProducer<String, String> producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", testbed.getBootstrapServers(site.name)),
+                new StringSerializer(),
+                new StringSerializer())) {
+            for (int index = 0; index < count; index++) {
+                producer.send(new ProducerRecord<>("orders", partition, null, "order " + index))
+                        .get();
+            }
+        }
+    }
+
+    private static void waitUntilVerified(SecuredSite target, SecuredSite origin, int recordCount) {
+        waitUntil(() -> assertThat(target.runCommand(0, "verify"))
+                .containsPattern("(?m)^" + origin.name + " +\\d+ +" + recordCount + " +0 +0 "));
+    }
+
+    private static void waitUntil(ThrowingRunnable assertions) {
+        await().atMost(Duration.ofMinutes(3)).pollInSameThread().untilAsserted(assertions);
+    }
+}
