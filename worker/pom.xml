@@ -10,6 +10,10 @@
   <artifactId>sitemirror-worker</artifactId>
   <name>SiteMirror worker</name>
 
+  <properties>
+    <mirror-maker.version>4.3.2</mirror-maker.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.sitemirror</groupId>
@@ -110,6 +114,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>connect-mirror</artifactId>
+      <version>${mirror-maker.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
       <scope>test</scope>
@@ -148,6 +158,28 @@
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- MigrationIT runs MirrorMaker 2, which needs the kafka-clients of its own version. -->
+            <id>copy-mirror-maker-client</id>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>kafka-clients</artifactId>
+                  <version>${mirror-maker.version}</version>
+                  <destFileName>kafka-clients.jar</destFileName>
+                </artifactItem>
+              </artifactItems>
+              <outputDirectory>${project.build.directory}/mirror-maker</outputDirectory>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

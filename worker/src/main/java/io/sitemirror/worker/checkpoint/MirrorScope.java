@@ -8,6 +8,8 @@ import io.sitemirror.worker.topic.InternalTopics;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The groups and topics whose positions one site mirrors.
  *
  * @param topics origin topics and copies, by local name
+ * @param unadoptedCopies the copies that another replicator may still write
  */
-record MirrorScope(String site, GroupsConfig groups, Map<String, Topic> topics) {
+record MirrorScope(String site, GroupsConfig groups, Map<String, Topic> topics, Set<String> unadoptedCopies) {
     /** A local topic. Positions in it are sent to other sites only if it is {@code exported}. */
     record Topic(
             String originSite, String originName, Uuid originId, Uuid localId, int partitionCount, boolean exported) {}
@@ -37,7 +40,11 @@ record MirrorScope(String site, GroupsConfig groups, Map<String, Topic> topics) 
                                 topic.topicId(),
                                 topic.partitionCount(),
                                 config.topics().isIncluded(topic.origin().name()))));
-        return new MirrorScope(site, config.groups(), topics);
+        Set<String> unadoptedCopies = catalog.excludedTopics().keySet().stream()
+                .filter(name -> config.migration().adoptTopics()
+                        && config.getOtherSites(site).stream().anyMatch(origin -> name.startsWith(origin + ".")))
+                .collect(Collectors.toSet());
+        return new MirrorScope(site, config.groups(), topics, unadoptedCopies);
     }
 
     boolean includesGroup(String group) {

@@ -152,8 +152,10 @@ final class ShardState {
         }
         boolean rewind =
                 position.committedOffset == PositionState.NO_OFFSET || commit.offset() < position.committedOffset;
+        // Before an adoption, the commit may be another replicator's translation, which must supersede no other site.
+        boolean unadopted = scope.unadoptedCopies().contains(position.partition.topic());
         Generation generation = Selection.assignGeneration(
-                position.getGenerations(),
+                unadopted ? List.of() : position.getGenerations(),
                 scope.site(),
                 position.group.owner,
                 position.imported,

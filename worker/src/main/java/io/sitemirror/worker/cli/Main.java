@@ -22,7 +22,8 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             PositionsCommand.class,
             FailoverCommand.class,
-            VerifyCommand.class
+            VerifyCommand.class,
+            ConvertCommand.class
         })
 public final class Main implements IVersionProvider {
     public static void main(String[] arguments) {

@@ -11,6 +11,8 @@ import io.sitemirror.worker.http.HttpEndpoints;
 import io.sitemirror.worker.http.StatusService;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.link.netty.NettyTransport;
+import io.sitemirror.worker.migration.CompatibilityTopics;
+import io.sitemirror.worker.migration.MirrorMakerAdopter;
 import io.sitemirror.worker.offsetsync.OffsetSyncs;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.sink.Sink;
@@ -72,7 +74,16 @@ final class Worker {
         GroupMembership membership =
                 GroupMembership.start(site, self, config, clients, transport, catalogStore, problems);
         register(LinkBudgets.start(site, config, transport, transport.getPacers(), membership, problems));
-        register(TopicManager.start(site, config, clients, admin, transport, membership, catalogStore, problems));
+        register(TopicManager.start(
+                site,
+                config,
+                clients,
+                admin,
+                transport,
+                membership,
+                catalogStore,
+                new MirrorMakerAdopter(admin, clients),
+                problems));
         OffsetSyncs offsetSyncs = register(OffsetSyncs.start(clients, internalTopics, catalog, problems));
         register(SourceService.start(site, config, clients, transport, catalog, problems));
         Sink sink = register(Sink.start(
@@ -107,7 +118,17 @@ final class Worker {
                 400,
                 TimeUnit.MILLISECONDS);
         status.serve(operations);
-        register(new DigestService(site, clients, transport, membership, catalog))
+        register(CompatibilityTopics.start(new CompatibilityTopics.Context(
+                site,
+                config,
+                clients,
+                admin,
+                membership,
+                catalog,
+                internalTopics,
+                status::collectSiteStatus,
+                problems)));
+        register(new DigestService(site, config, clients, transport, membership, catalog))
                 .serve(operations);
         http.serve(status, groupId -> PositionsCommand.createTable(positions.getPositions(groupId)));
 

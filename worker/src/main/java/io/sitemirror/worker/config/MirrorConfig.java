@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The configuration file, which is identical at every site. */
 public record MirrorConfig(
@@ -22,6 +23,13 @@ public record MirrorConfig(
         @Setting(description = "Mutual TLS between workers: `ca`, `certificate` and `key`, or `enabled: false`.")
         TlsConfig tls,
 
+        @Setting(
+                description =
+                        "The directions in which topics are copied, enforced at the origin. Without it, every site copies to every other.",
+                defaultValue = "null")
+        @Nullable
+        List<FlowConfig> flows,
+
         @Setting(description = "Which topics are mirrored.", defaultValue = "{}")
         TopicsConfig topics,
 
@@ -29,23 +37,14 @@ public record MirrorConfig(
         GroupsConfig groups,
 
         @Setting(description = "Settings of the copies.", defaultValue = "{}")
-        ReplicationConfig replication) {
+        ReplicationConfig replication,
+
+        @Setting(description = "[Migration from MirrorMaker 2](migration.md).", defaultValue = "{}")
+        MigrationConfig migration) {
     private static final int MAX_SITES = 32;
 
     public MirrorConfig {
-        if (sites.size() < 2 || sites.size() > MAX_SITES) {
-            throw new IllegalArgumentException(
-                    "'sites' needs between 2 and " + MAX_SITES + " sites, found " + sites.size());
-        }
-        for (String name : sites.keySet()) {
-            if (!name.matches("[A-Za-z0-9][\\w-]{0,62}")) {
-                throw new IllegalArgumentException("site name '" + name
-                        + "' must be 1 to 63 letters, digits, '-' or '_', starting with a letter or digit");
-            }
-            if (!findSite(name, sites.keySet()).equals(name)) {
-                throw new IllegalArgumentException("site name '" + name + "' differs from another only in letter case");
-            }
-        }
+        validateSiteNames(sites.keySet());
         Map<Set<String>, String> linkNamesBySitePair = new HashMap<>();
         links.forEach((name, link) -> link.peers().forEach(peer -> {
             String otherName = linkNamesBySitePair.put(Set.of(link.site(), peer), name);
@@ -55,6 +54,31 @@ public record MirrorConfig(
                                 .formatted(link.site(), peer, otherName, name));
             }
         }));
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code names} can be the sites of a configuration. */
+    public static void validateSiteNames(Collection<String> names) {
+        if (names.size() < 2 || names.size() > MAX_SITES) {
+            throw new IllegalArgumentException(
+                    "'sites' needs between 2 and " + MAX_SITES + " sites, found " + names.size());
+        }
+        for (String name : names) {
+            if (!name.matches("[A-Za-z0-9][\\w-]{0,62}")) {
+                throw new IllegalArgumentException("site name '" + name
+                        + "' must be 1 to 63 letters, digits, '-' or '_', starting with a letter or digit");
+            }
+            if (!findSite(name, names).equals(name)) {
+                throw new IllegalArgumentException("site name '" + name + "' differs from another only in letter case");
+            }
+        }
+    }
+
+    /** Returns whether {@code flows} lets the topic {@code topic} of the site {@code origin} reach {@code target}. */
+    public boolean hasFlow(String origin, String target, String topic) {
+        return flows == null
+                || flows.stream()
+                        .anyMatch(flow ->
+                                flow.from().equals(origin) && flow.to().equals(target) && flow.isIncluded(topic));
     }
 
     /** Returns the configured spelling of the site {@code name}, or throws {@link IllegalArgumentException}. */

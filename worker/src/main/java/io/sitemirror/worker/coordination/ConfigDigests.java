@@ -26,11 +26,18 @@ final class ConfigDigests {
                                 new TreeSet<>(link.peers()),
                                 link.budget().bitsPerSecond())));
         return Map.of(
-                "sites", computeDigest(new TreeSet<>(config.sites().keySet())),
-                "links", computeDigest(links),
-                "topics", computeDigest(config.topics()),
-                "groups", computeDigest(config.groups()),
-                "replication", computeDigest(config.replication()));
+                "sites",
+                computeDigest(new TreeSet<>(config.sites().keySet())),
+                "links",
+                computeDigest(links),
+                "flows",
+                computeDigest(String.valueOf(config.flows())),
+                "topics",
+                computeDigest(config.topics()),
+                "groups",
+                computeDigest(config.groups()),
+                "replication",
+                computeDigest(config.replication()));
     }
 
     /** Returns the sorted names of the sections that both sides know and that differ. */

@@ -9,6 +9,12 @@ import java.util.function.Consumer;
 public interface Membership {
     WorkerInfo getSelf();
 
+    /** Returns whether this worker is the leader of {@code site}, as far as it knows. */
+    default boolean isLeaderOf(String site) {
+        SiteAssignment assignment = getAssignments().get().get(site);
+        return assignment != null && assignment.leader().equals(getSelf());
+    }
+
     /** Returns the last known assignment by site, including the local one. A site is absent until first heard from. */
     ObservableValue<Map<String, SiteAssignment>> getAssignments();
 

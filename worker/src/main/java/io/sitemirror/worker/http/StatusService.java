@@ -102,7 +102,7 @@ public final class StatusService {
         return site;
     }
 
-    CompletableFuture<SiteStatus> collectSiteStatus() {
+    public CompletableFuture<SiteStatus> collectSiteStatus() {
         WorkerInfo self = membership.getSelf();
         SiteAssignment assignment = membership.getAssignments().get().get(site);
         List<WorkerInfo> workers = assignment == null ? List.of(self) : assignment.workers();

@@ -40,6 +40,7 @@ final class BatchingSyncRecorder implements SyncRecorder {
         CopyId copy = CopyId.of(partition);
         MapRecovery recovery = new MapRecovery(
                 new PartitionReader(scheduler, reader, partition, problems),
+                store.getCatalog().findAdoptedPrefix(partition),
                 fenceLeaderEpoch,
                 fenceOffset + 1,
                 builder -> {

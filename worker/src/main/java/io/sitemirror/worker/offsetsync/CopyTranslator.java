@@ -3,6 +3,7 @@ package io.sitemirror.worker.offsetsync;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.time.Duration;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class CopyTranslator extends PartitionTranslator {
     private static final Duration END_LOOKUP_DELAY = Duration.ofSeconds(2);
 
     private final HeaderSearch headers;
+    private final @Nullable AdoptedPrefix prefix;
     private Uuid originTopicId;
     private OffsetMap storedMap;
     /** The stored version from which {@code search} was derived. */
@@ -29,11 +31,13 @@ final class CopyTranslator extends PartitionTranslator {
             LeaderEpochs leaderEpochs,
             HeaderCache.Budget headerBudget,
             Uuid originTopicId,
+            @Nullable AdoptedPrefix prefix,
             OffsetMap storedMap,
             Runnable changeListener) {
         super(reader, leaderEpochs, END_LOOKUP_DELAY, changeListener);
         this.headers = new HeaderSearch(reader, log, headerBudget, this::onLookupComplete);
         this.originTopicId = originTopicId;
+        this.prefix = prefix;
         this.storedMap = storedMap;
     }
 
@@ -80,6 +84,9 @@ final class CopyTranslator extends PartitionTranslator {
             }
             readEndOffset = Math.min(offset, epochEnd.offset());
         }
+        if (prefix != null && readEndOffset < prefix.copyEndOffset()) {
+            return prefix.getOriginStart();
+        }
         long mappedEndOffset = currentSearch.map().progress().copyEndOffset();
         long clampedOffset = log.clampToEnd(readEndOffset);
         if (clampedOffset == LocalLog.PENDING || (clampedOffset == readEndOffset && readEndOffset > mappedEndOffset)) {
@@ -94,7 +101,17 @@ final class CopyTranslator extends PartitionTranslator {
     @Nullable
     LocalPosition findLocalPosition(OriginPosition position) {
         CopySearch currentSearch = getSearch();
-        return currentSearch == null ? null : currentSearch.findLocalPosition(position, originTopicId);
+        LocalPosition result = currentSearch == null ? null : currentSearch.findLocalPosition(position, originTopicId);
+        return result != null && needsAdoptedRecords(position, result)
+                ? log.createPosition(0, LocalPosition.Kind.DIVERGED)
+                : result;
+    }
+
+    /** The map does not cover an adopted prefix, in which a point of divergence may lie too. */
+    private boolean needsAdoptedRecords(OriginPosition position, LocalPosition mappedResult) {
+        return prefix != null
+                && log.getStartOffset() < prefix.copyEndOffset()
+                && (prefix.containsPosition(position) || mappedResult.kind() == LocalPosition.Kind.DIVERGED);
     }
 
     /** Returns a search in the latest validated map, and starts validating the stored map if that is newer. */
@@ -121,7 +138,7 @@ final class CopyTranslator extends PartitionTranslator {
         SyncVersion version = map.getVersion();
         // While a writer reports an outdated epoch, each validation continues the previous one.
         boolean continues = validatedVersion != null && validatedVersion.hasSameSegments(version);
-        new MapRecovery(reader, log.getLeaderEpoch(), map.progress().copyEndOffset(), builder -> {
+        new MapRecovery(reader, prefix, log.getLeaderEpoch(), map.progress().copyEndOffset(), builder -> {
                     validating = false;
                     builder.restoreTrailingProgress(map);
                     useMap(

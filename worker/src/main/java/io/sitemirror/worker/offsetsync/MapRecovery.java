@@ -2,10 +2,12 @@ package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.time.Duration;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a stored offset map agree with the copy's log.
@@ -22,14 +24,21 @@ final class MapRecovery implements Cancellable {
     private static final long MIN_TAIL_OFFSET_COUNT = 16;
 
     private final PartitionReader reader;
+    private final @Nullable AdoptedPrefix prefix;
     private final int leaderEpoch;
     private final long maxEndOffset;
     private final Consumer<OffsetMapBuilder> onRecovered;
     private boolean cancelled;
 
     /** Recovers the map up to {@code maxEndOffset} or the end of {@code leaderEpoch}, whichever is lower. */
-    MapRecovery(PartitionReader reader, int leaderEpoch, long maxEndOffset, Consumer<OffsetMapBuilder> onRecovered) {
+    MapRecovery(
+            PartitionReader reader,
+            @Nullable AdoptedPrefix prefix,
+            int leaderEpoch,
+            long maxEndOffset,
+            Consumer<OffsetMapBuilder> onRecovered) {
         this.reader = reader;
+        this.prefix = prefix;
         this.leaderEpoch = leaderEpoch;
         this.maxEndOffset = maxEndOffset;
         this.onRecovered = onRecovered;
@@ -67,6 +76,9 @@ final class MapRecovery implements Cancellable {
     private void replayHeaders(OffsetMap storedMap, long logStartOffset, long validEndOffset, long endOffset) {
         OffsetMap validMap = storedMap.truncateTo(Math.min(endOffset, validEndOffset));
         long startOffset = Math.max(validMap.progress().copyEndOffset(), logStartOffset);
+        if (prefix != null) {
+            startOffset = Math.max(startOffset, prefix.copyEndOffset());
+        }
         Replay replay = new Replay(storedMap, validMap, endOffset);
         if (storedMap.segments().isEmpty() && endOffset - startOffset > MAX_REBUILT_OFFSET_COUNT) {
             replay.replayEnds(startOffset);
@@ -98,6 +110,9 @@ final class MapRecovery implements Cancellable {
                     nextOffset -> {
                         builder.advanceCopyEnd(endOffset, leaderEpoch);
                         builder.restoreTrailingProgress(storedMap);
+                        if (prefix != null && builder.getOriginEnd() == null) {
+                            builder.startSegment(prefix.originEnd());
+                        }
                         onRecovered.accept(builder);
                     });
         }

@@ -131,6 +131,7 @@ final class SiteTranslator implements OffsetTranslator {
                     leaderEpochs,
                     headerBudget,
                     remoteTopic.origin().topicId(),
+                    remoteTopic.adoptedPrefixes().get(partition.partition()),
                     index.getMap(copy),
                     onChange);
             copyTranslators.put(copy, copyTranslator);

@@ -176,6 +176,10 @@ final class SyncStore {
         }
     }
 
+    TopicCatalog getCatalog() {
+        return catalog.get();
+    }
+
     /** Removes the syncs of the copies that were missing from the catalog in this run and the previous one. */
     private void removeDeletedCopies() {
         problems.clear(FORMAT_PROBLEM_KIND, SyncTopic.NAME);

@@ -48,8 +48,12 @@ final class FenceScan extends LogScan {
     private long window = INITIAL_WINDOW;
     private long startOffset;
 
-    FenceScan(FenceScope scope, long misplacedOffset, Consumer<Result> onFenced) {
+    /** The end of the adopted prefix, whose records are neither read nor reported as foreign. */
+    private long minStartOffset;
+
+    FenceScan(FenceScope scope, long misplacedOffset, long minStartOffset, Consumer<Result> onFenced) {
         super(scope);
+        this.minStartOffset = minStartOffset;
         this.misplacedOffset = misplacedOffset;
         this.onFenced = onFenced;
         tail = new LogTail(0, misplacedOffset);
@@ -81,7 +85,7 @@ final class FenceScan extends LogScan {
     void onLogEnd(LogChunk chunk) {
         if (writers.size() > 1) {
             finishScan();
-        } else if (tail.getCopiedEndOffset() == 0 && startOffset > chunk.logStartOffset()) {
+        } else if (tail.getCopiedEndOffset() == 0 && startOffset > Math.max(minStartOffset, chunk.logStartOffset())) {
             window *= WINDOW_GROWTH_FACTOR;
             readWindowBefore(startOffset);
         } else {
@@ -103,12 +107,16 @@ final class FenceScan extends LogScan {
     }
 
     private void commitPrimaryMarker(long endOffset) {
+        if (endOffset < minStartOffset) {
+            // The copy lost adopted records. Treating the remainder as foreign blocks it instead of leaving a gap.
+            minStartOffset = 0;
+        }
         long windowEnd = misplacedOffset < 0 ? endOffset : Math.min(endOffset, misplacedOffset);
         setRead(primaryWriter.requestMarker(scope.appender(), () -> readWindowBefore(windowEnd), scope.onError()));
     }
 
     private void readWindowBefore(long offset) {
-        startOffset = Math.max(0, offset - window);
+        startOffset = Math.max(minStartOffset, offset - window);
         tail = new LogTail(startOffset, misplacedOffset);
         expectMarker(primaryWriter);
         openCursor(LogPosition.ofOffset(startOffset));

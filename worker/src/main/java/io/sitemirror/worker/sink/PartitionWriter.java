@@ -8,6 +8,7 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
 import org.apache.kafka.common.KafkaException;
@@ -149,7 +150,12 @@ final class PartitionWriter implements FencedLog.Listener {
             scope.requestSuccessor("needs a new producer epoch to restart its sequence");
         } else {
             long startNanos = context.scheduler().getNanoTime();
-            operation = new FenceScan(scope, misplacedOffset, fence -> recoverPosition(scope, fence, startNanos));
+            AdoptedPrefix prefix = settings.topic().adoptedPrefixes().get(partition.partition());
+            operation = new FenceScan(
+                    scope,
+                    misplacedOffset,
+                    prefix == null ? 0 : prefix.copyEndOffset(),
+                    fence -> recoverPosition(scope, fence, startNanos));
         }
     }
 

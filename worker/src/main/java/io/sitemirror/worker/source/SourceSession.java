@@ -5,6 +5,7 @@ import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.proto.FeedRequest;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -87,7 +88,8 @@ final class SourceSession {
         stream.setPriority(priorityCache.computeIfAbsent(
                 stream.getTopic(),
                 topic -> context.config().get().topics().getRule(topic).priority()));
-        stream.applyCatalog(context.catalog().get());
+        boolean hasFlow = context.config().get().hasFlow(context.site(), targetSite, stream.getTopic());
+        stream.applyCatalog(hasFlow ? context.catalog().get() : TopicCatalog.NOT_LOADED);
     }
 
     private void validateSubscription(FeedRequest.Subscribe subscribe) throws ProtocolException {

@@ -8,13 +8,13 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 
 /** Repeats a task that makes blocking Kafka calls until its thread is interrupted. */
-final class BackgroundThread implements AutoCloseable {
+public final class BackgroundThread implements AutoCloseable {
     private static final long FAILURE_BACKOFF_MS = 500;
     private static final long CLOSE_TIMEOUT_MS = 1_000;
 
     private final ExecutorService executor;
 
-    BackgroundThread(String name) {
+    public BackgroundThread(String name) {
         executor = Executors.newSingleThreadExecutor(task -> {
             Thread thread = new Thread(task, name);
             thread.setDaemon(true);
@@ -23,7 +23,7 @@ final class BackgroundThread implements AutoCloseable {
     }
 
     /** Starts the thread. An exception other than a {@link KafkaException} reaches the uncaught exception handler. */
-    void start(Runnable task, Consumer<KafkaException> onFailure) {
+    public void start(Runnable task, Consumer<KafkaException> onFailure) {
         executor.execute(() -> {
             while (isRunning()) {
                 try {

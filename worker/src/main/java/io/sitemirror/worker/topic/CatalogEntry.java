@@ -84,6 +84,18 @@ sealed interface CatalogEntry {
         }
     }
 
+    /** The prefixes, by partition index, that another replicator wrote to the incarnation {@code topicId} of a copy. */
+    record Adoption(String name, Uuid topicId, Map<Integer, AdoptedPrefix> prefixes) implements CatalogEntry {
+        static String toKey(String name) {
+            return KEY_PREFIX + "adoption/" + name;
+        }
+
+        @Override
+        public String getKey() {
+            return toKey(name);
+        }
+    }
+
     /** Marks an ACL as created by the workers. It precedes the ACL's creation and outlives its deletion. */
     record ImportedAcl(String originSite, AclBinding binding) implements CatalogEntry {
         @Override

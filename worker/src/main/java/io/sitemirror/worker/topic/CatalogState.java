@@ -1,6 +1,7 @@
 package io.sitemirror.worker.topic;
 
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.topic.CatalogEntry.Adoption;
 import io.sitemirror.worker.topic.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.CatalogEntry.ListingComplete;
 import io.sitemirror.worker.topic.CatalogEntry.Local;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable snapshot of the catalog topic, with the latest entry of each key. */
@@ -32,6 +34,14 @@ record CatalogState(Map<String, CatalogEntry> entries) {
         return (Copy) entries.get(Copy.toKey(name));
     }
 
+    @Nullable
+    Adoption findAdoption(String name, Uuid topicId) {
+        return entries.get(Adoption.toKey(name)) instanceof Adoption adoption
+                        && adoption.topicId().equals(topicId)
+                ? adoption
+                : null;
+    }
+
     boolean contains(CatalogEntry entry) {
         return entry.equals(entries.get(entry.getKey()));
     }
@@ -46,7 +56,7 @@ record CatalogState(Map<String, CatalogEntry> entries) {
         Map<String, String> excludedTopics = new HashMap<>();
         getEntries(Copy.class).stream()
                 .filter(Copy::isWritable)
-                .forEach(copy -> remoteTopics.put(copy.topic().name(), copy.topic()));
+                .forEach(copy -> remoteTopics.put(copy.topic().name(), addAdoptedPrefixes(copy.topic())));
         for (Local topic : getEntries(Local.class)) {
             if (!remoteTopics.containsKey(topic.name())) {
                 findExclusionReason(site, config, topic)
@@ -67,6 +77,11 @@ record CatalogState(Map<String, CatalogEntry> entries) {
                 Collections.unmodifiableMap(exportedTopics),
                 Collections.unmodifiableMap(remoteTopics),
                 Collections.unmodifiableMap(excludedTopics));
+    }
+
+    private RemoteTopic addAdoptedPrefixes(RemoteTopic topic) {
+        Adoption adoption = findAdoption(topic.name(), topic.topicId());
+        return adoption == null ? topic : topic.withAdoptedPrefixes(adoption.prefixes());
     }
 
     private Optional<String> findExclusionReason(String site, MirrorConfig config, Local topic) {

@@ -42,23 +42,30 @@ final class CopyReconciler {
     private final Map<Uuid, Long> refusalNanos = new HashMap<>();
     private final ReconcilerContext context;
     private final TopicConfigCache configCache;
+    private final AdoptionStep adoption;
 
-    CopyReconciler(ReconcilerContext context) {
+    CopyReconciler(ReconcilerContext context, CopyAdopter adopter) {
         this.context = context;
+        adoption = new AdoptionStep(context, adopter);
         configCache = new TopicConfigCache(context);
     }
 
     /** Runs one cycle. The stored origin topics stand in for a site that is absent from {@code exports}. */
     void reconcileCopies(Map<String, SiteExports> exports) {
+        Map<String, ExpectedCopy> expectedCopies =
+                getExpectedCopies(context.store().getState(), exports);
+        Set<String> deferredNames = adoptCopies(expectedCopies);
         CatalogState state = context.store().getState();
         refusalNanos.values().removeIf(nanos -> System.nanoTime() - nanos > REINSPECTION_INTERVAL_NANOS);
         List<CatalogEntry> entries = new ArrayList<>();
         Map<String, OriginTopic> missingCopies = new TreeMap<>();
         Map<String, OriginTopic> existingCopies = new HashMap<>();
-        getExpectedCopies(state, exports).forEach((name, expected) -> {
+        expectedCopies.forEach((name, expected) -> {
             Local local = state.getLocal(name);
             RemoteTopic stored = findWritableCopy(state, name);
-            if (stored != null && !expected.exported()) {
+            if (stored == null && deferredNames.contains(name)) {
+                entries.add(Copy.createReservation(expected.origin(), true));
+            } else if (stored != null && !expected.exported()) {
                 entries.add(Copy.create(
                         expected.origin(), stored.topicId(), stored.partitionCount(), stored.maxMessageBytes(), false));
             } else if (stored != null
@@ -74,6 +81,20 @@ final class CopyReconciler {
         entries.addAll(updateCopies(state, existingCopies));
         context.store().updateEntries(entries, List.of());
         createInBatches(missingCopies);
+    }
+
+    /** Returns the names of the copies that must wait for another replicator. */
+    private Set<String> adoptCopies(Map<String, ExpectedCopy> expectedCopies) {
+        if (!context.config().get().migration().adoptTopics()) {
+            return Set.of();
+        }
+        CatalogState state = context.store().getState();
+        return adoption.adoptCopies(
+                state,
+                expectedCopies.entrySet().stream()
+                        .filter(entry -> entry.getValue().exported() && findWritableCopy(state, entry.getKey()) == null)
+                        .map(entry -> entry.getValue().origin())
+                        .toList());
     }
 
     private Map<String, ExpectedCopy> getExpectedCopies(CatalogState state, Map<String, SiteExports> exports) {
@@ -98,6 +119,7 @@ final class CopyReconciler {
     private boolean isAccepted(OriginTopic origin) {
         MirrorConfig config = context.config().get();
         return config.sites().containsKey(origin.site())
+                && config.hasFlow(origin.site(), context.site(), origin.name())
                 && TopicNames.findExclusion(config, origin.site(), origin.name())
                         .isEmpty();
     }
@@ -111,6 +133,9 @@ final class CopyReconciler {
     private boolean isAdoptable(Local local, OriginTopic origin) {
         // A worker with an older catalog may still serve a topic that was exported, so it must not receive copies.
         boolean wasExported = !local.configs().isEmpty();
+        if (!wasExported && context.store().getState().findAdoption(local.name(), local.topicId()) != null) {
+            return true;
+        }
         if (!wasExported && !refusalNanos.containsKey(local.topicId())) {
             try {
                 if (!context.admin().containsForeignRecords(local.name(), local.partitionCount())) {
@@ -131,7 +156,7 @@ final class CopyReconciler {
                                 + (wasExported
                                         ? "was mirrored as an origin topic."
                                         : "holds records that SiteMirror did not write."),
-                        "Stop its producers, move its records elsewhere and delete it.");
+                        "Stop its producers, move its records elsewhere and delete it. If MirrorMaker 2 wrote it, set migration.adopt-topics.");
         return false;
     }
 

@@ -26,14 +26,15 @@ final class ExportPublisher {
     private static final int MAX_TOPICS_PER_MESSAGE = 1_000;
 
     private final Set<Subscriber> subscribers = new LinkedHashSet<>();
-    private @Nullable SiteExports exports;
+    private @Nullable Function<String, SiteExports> exportsByTarget;
 
     ExportPublisher(Transport transport, Executor executor) {
         transport.listen(Service.TOPICS, executor, Subscriber::new);
     }
 
-    void publishExports(SiteExports newExports) {
-        exports = newExports;
+    /** Sends each subscriber the result of {@code newExportsByTarget} for its site. */
+    void publishExports(Function<String, SiteExports> newExportsByTarget) {
+        exportsByTarget = newExportsByTarget;
         List.copyOf(subscribers).forEach(Subscriber::onWritable);
     }
 
@@ -71,7 +72,7 @@ final class ExportPublisher {
 
         @Override
         public void onWritable() {
-            SiteExports next = exports;
+            SiteExports next = exportsByTarget == null ? null : exportsByTarget.apply(connection.getPeerSite());
             if (next == null || next.equals(sentExports) || !connection.isWritable()) {
                 return;
             }

@@ -62,6 +62,12 @@ public final class InternalTopics implements AutoCloseable {
         if (!name.startsWith(PREFIX)) {
             throw new IllegalArgumentException("Internal topic name '" + name + "' must start with " + PREFIX);
         }
+        return ensureUnprefixedTopic(name, partitionCount, extraConfigs);
+    }
+
+    /** Like {@link #ensureTopic}, for a topic whose name another program defines. */
+    public CompletableFuture<TopicDescription> ensureUnprefixedTopic(
+            String name, int partitionCount, Map<String, String> extraConfigs) {
         CompletableFuture<TopicDescription> result = new CompletableFuture<>();
         Thread thread = new Thread(
                 () -> {

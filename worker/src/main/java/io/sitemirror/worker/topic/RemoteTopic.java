@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic;
 
+import java.util.Map;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -10,6 +11,23 @@ import org.apache.kafka.common.Uuid;
  * @param partitionCount the local topic's partition count
  * @param maxMessageBytes the local topic's {@code max.message.bytes}
  * @param exported false if the origin deleted or excluded the topic, or is no longer configured
+ * @param adoptedPrefixes what another replicator wrote, by partition index
  */
 public record RemoteTopic(
-        OriginTopic origin, String name, Uuid topicId, int partitionCount, int maxMessageBytes, boolean exported) {}
+        OriginTopic origin,
+        String name,
+        Uuid topicId,
+        int partitionCount,
+        int maxMessageBytes,
+        boolean exported,
+        Map<Integer, AdoptedPrefix> adoptedPrefixes) {
+    public RemoteTopic(
+            OriginTopic origin, String name, Uuid topicId, int partitionCount, int maxMessageBytes, boolean exported) {
+        this(origin, name, topicId, partitionCount, maxMessageBytes, exported, Map.of());
+    }
+
+    /** Returns this topic with {@code prefixes} as its adopted prefixes. */
+    public RemoteTopic withAdoptedPrefixes(Map<Integer, AdoptedPrefix> prefixes) {
+        return new RemoteTopic(origin, name, topicId, partitionCount, maxMessageBytes, exported, prefixes);
+    }
+}

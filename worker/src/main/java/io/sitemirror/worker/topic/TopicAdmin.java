@@ -32,6 +32,7 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -46,7 +47,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * Blocking topic operations on the local cluster, which throw {@link KafkaException}. Batch operations pass the failure
  * of one topic to {@code onFailure} and return the results of the others.
  */
-final class TopicAdmin {
+public final class TopicAdmin {
     private static final int MAX_TOPICS_PER_REQUEST = 300;
     private static final int DESCRIBE_TIMEOUT_MS = 5_000;
     private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(5);
@@ -55,13 +56,13 @@ final class TopicAdmin {
     private final Admin admin;
     private final KafkaClients clients;
 
-    TopicAdmin(Admin admin, KafkaClients clients) {
+    public TopicAdmin(Admin admin, KafkaClients clients) {
         this.admin = admin;
         this.clients = clients;
     }
 
     /** Waits for {@code future} and rethrows its failure as a {@link KafkaException}. */
-    static <T> T getResult(Future<T> future) {
+    public static <T> T getResult(Future<T> future) {
         try {
             return future.get();
         } catch (ExecutionException e) {
@@ -82,7 +83,7 @@ final class TopicAdmin {
                 admin.describeTopics(List.of(name)).topicNameValues().get(name));
     }
 
-    Future<TopicDescription> describeTopic(String name) {
+    public Future<TopicDescription> describeTopic(String name) {
         return describeTopic(admin, name);
     }
 
@@ -174,7 +175,7 @@ final class TopicAdmin {
     }
 
     /** Returns whether the first record of any partition lacks the origin header. The sink checks the last ones. */
-    boolean containsForeignRecords(String name, int partitionCount) {
+    public boolean containsForeignRecords(String name, int partitionCount) {
         List<TopicPartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> new TopicPartition(name, index))
                 .toList();
@@ -219,9 +220,14 @@ final class TopicAdmin {
 
     /** Returns a consumer without a group that reads {@code partitions} from their start. */
     KafkaConsumer<byte[], byte[]> createConsumer(List<TopicPartition> partitions) {
+        return createConsumer(partitions, IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    public KafkaConsumer<byte[], byte[]> createConsumer(List<TopicPartition> partitions, IsolationLevel isolation) {
         Map<String, Object> properties =
                 clients.createProperties(Thread.currentThread().getName());
         properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
+        properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
         properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         properties.put(ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
@@ -233,7 +239,7 @@ final class TopicAdmin {
     }
 
     /** Closes {@code consumer} without waiting for its pending fetch, also on an interrupted thread. */
-    static void closeConsumer(KafkaConsumer<?, ?> consumer) {
+    public static void closeConsumer(KafkaConsumer<?, ?> consumer) {
         boolean interrupted = Thread.interrupted();
         consumer.close(CloseOptions.timeout(Duration.ZERO));
         if (interrupted) {

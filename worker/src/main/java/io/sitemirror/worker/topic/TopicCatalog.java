@@ -1,6 +1,8 @@
 package io.sitemirror.worker.topic;
 
 import java.util.Map;
+import org.apache.kafka.common.TopicIdPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The role of every topic at the local site. All maps are keyed by local topic name.
@@ -16,4 +18,12 @@ public record TopicCatalog(
         Map<String, RemoteTopic> remoteTopics,
         Map<String, String> excludedTopics) {
     public static final TopicCatalog NOT_LOADED = new TopicCatalog(false, Map.of(), Map.of(), Map.of());
+
+    /** Returns what another replicator wrote to {@code partition} of a copy, or null. */
+    public @Nullable AdoptedPrefix findAdoptedPrefix(TopicIdPartition partition) {
+        RemoteTopic topic = remoteTopics.get(partition.topic());
+        return topic != null && topic.topicId().equals(partition.topicId())
+                ? topic.adoptedPrefixes().get(partition.partition())
+                : null;
+    }
 }

@@ -1,9 +1,11 @@
 package io.sitemirror.worker.topic;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.AclRule;
 import io.sitemirror.worker.proto.CatalogRecord;
 import io.sitemirror.worker.proto.TopicState;
+import io.sitemirror.worker.topic.CatalogEntry.Adoption;
 import io.sitemirror.worker.topic.CatalogEntry.ClusterBinding;
 import io.sitemirror.worker.topic.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.CatalogEntry.ImportedAcl;
@@ -11,6 +13,7 @@ import io.sitemirror.worker.topic.CatalogEntry.ListingComplete;
 import io.sitemirror.worker.topic.CatalogEntry.Local;
 import io.sitemirror.worker.topic.CatalogEntry.Site;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -105,6 +108,8 @@ final class TopicCodec {
                     .setPartitionCount(topic.partitionCount())
                     .setMaxMessageBytes(topic.maxMessageBytes())
                     .setExported(topic.exported());
+        } else if (entry instanceof Adoption adoption) {
+            message.setAdoption(encodeAdoption(adoption));
         } else if (entry instanceof ImportedAcl acl) {
             message.getImportedAclBuilder().setOriginSite(acl.originSite()).setRule(encodeAcl(acl.binding()));
         } else {
@@ -145,12 +150,38 @@ final class TopicCodec {
                         copy.getMaxMessageBytes(),
                         copy.getExported());
             }
+            case ADOPTION -> decodeAdoption(message.getAdoption());
             case IMPORTED_ACL ->
                 new ImportedAcl(
                         message.getImportedAcl().getOriginSite(),
                         decodeAcl(message.getImportedAcl().getRule()));
             case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
         };
+    }
+
+    private static CatalogRecord.Adoption encodeAdoption(Adoption adoption) {
+        CatalogRecord.Adoption.Builder message = CatalogRecord.Adoption.newBuilder()
+                .setName(adoption.name())
+                .setTopicId(TopicIds.toProto(adoption.topicId()));
+        adoption.prefixes()
+                .forEach((index, prefix) -> message.setOriginTopicId(
+                                TopicIds.toProto(prefix.originEnd().topicId()))
+                        .addPrefixesBuilder()
+                        .setPartition(index)
+                        .setCopyEndOffset(prefix.copyEndOffset())
+                        .setOriginEndOffset(prefix.originEnd().offset()));
+        return message.build();
+    }
+
+    private static Adoption decodeAdoption(CatalogRecord.Adoption message) {
+        Uuid originTopicId = TopicIds.fromProto(message.getOriginTopicId());
+        Map<Integer, AdoptedPrefix> prefixes = new HashMap<>();
+        for (CatalogRecord.Adoption.Prefix prefix : message.getPrefixesList()) {
+            OriginPosition originEnd =
+                    new OriginPosition(originTopicId, OriginPosition.UNKNOWN_EPOCH, prefix.getOriginEndOffset());
+            prefixes.put(prefix.getPartition(), new AdoptedPrefix(prefix.getCopyEndOffset(), originEnd));
+        }
+        return new Adoption(message.getName(), TopicIds.fromProto(message.getTopicId()), Map.copyOf(prefixes));
     }
 
     private static int requireCount(String field, int count, int maxCount) throws IOException {

@@ -55,14 +55,15 @@ public final class TopicManager implements AutoCloseable {
             KafkaEventLoop eventLoop,
             Admin admin,
             Transport transport,
-            Membership membership) {
+            Membership membership,
+            CopyAdopter adopter) {
         this.context = context;
         this.eventLoop = eventLoop;
         this.membership = membership;
         publisher = new ExportPublisher(transport, eventLoop);
         subscriptions = new ExportSubscriptions(transport, eventLoop, cycleRequests::release);
         discovery = new TopicDiscovery(context);
-        copyReconciler = new CopyReconciler(context);
+        copyReconciler = new CopyReconciler(context, adopter);
         aclReconciler = new AclReconciler(context, admin);
     }
 
@@ -75,12 +76,14 @@ public final class TopicManager implements AutoCloseable {
             Transport transport,
             Membership membership,
             CatalogStore store,
+            CopyAdopter adopter,
             ProblemRegistry problems) {
         ReconcilerContext context = new ReconcilerContext(
                 site, config, new TopicAdmin(admin, clients), store, new CycleProblems(site, problems));
         TopicManager manager =
-                new TopicManager(context, clients.startEventLoop("topics"), admin, transport, membership);
+                new TopicManager(context, clients.startEventLoop("topics"), admin, transport, membership, adopter);
         manager.observers.add(store.getCatalog().subscribe(manager.eventLoop, catalog -> manager.publishExports()));
+        manager.observers.add(config.subscribe(manager.eventLoop, unused -> manager.publishExports()));
         manager.observers.add(membership.getAssignments().subscribe(manager.eventLoop, manager::onAssignments));
         manager.reconcilerThread.start(manager::runCycle, manager::reportFailure);
         return manager;
@@ -98,8 +101,12 @@ public final class TopicManager implements AutoCloseable {
         TopicCatalog catalog = context.store().getCatalog().get();
         Optional<Set<AclBinding>> acls = exportedAcls;
         if (catalog.loaded()) {
-            publisher.publishExports(
-                    new SiteExports(catalog.exportedTopics(), acls.orElse(Set.of()), acls.isPresent()));
+            MirrorConfig config = context.config().get();
+            publisher.publishExports(target -> {
+                Map<String, OriginTopic> topics = new HashMap<>(catalog.exportedTopics());
+                topics.keySet().removeIf(name -> !config.hasFlow(context.site(), target, name));
+                return new SiteExports(topics, acls.orElse(Set.of()), acls.isPresent());
+            });
         }
     }
 
@@ -114,8 +121,7 @@ public final class TopicManager implements AutoCloseable {
     }
 
     private boolean isLeader() {
-        SiteAssignment assignment = membership.getAssignments().get().get(context.site());
-        return assignment != null && assignment.leader().equals(membership.getSelf());
+        return membership.isLeaderOf(context.site());
     }
 
     private void runCycle() {

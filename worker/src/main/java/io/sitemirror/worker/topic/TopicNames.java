@@ -9,6 +9,8 @@ import java.util.regex.Pattern;
 public final class TopicNames {
     private static final int MAX_NAME_LENGTH = 249;
     private static final Pattern LEGAL_NAME = Pattern.compile("[a-zA-Z0-9._-]{1," + MAX_NAME_LENGTH + "}");
+    private static final Pattern MIRROR_MAKER_STATE_TOPIC =
+            Pattern.compile("mm2-(offsets|status|configs|offset-syncs)\\W.*internal|.*\\.checkpoints\\.internal");
     private static final Set<String> KAFKA_INTERNAL_TOPICS =
             Set.of("__consumer_offsets", "__transaction_state", "__share_group_state", "__remote_log_metadata");
 
@@ -31,12 +33,20 @@ public final class TopicNames {
         if (KAFKA_INTERNAL_TOPICS.contains(name) || name.startsWith(InternalTopics.PREFIX)) {
             return Optional.of(new Exclusion("it is an internal topic", true));
         }
+        if (MIRROR_MAKER_STATE_TOPIC.matcher(name).matches()
+                || (config.migration().adoptTopics() && name.equals("heartbeats"))) {
+            return Optional.of(new Exclusion("it belongs to MirrorMaker 2", true));
+        }
+        if (config.getOtherSites(site).stream().noneMatch(target -> config.hasFlow(site, target, name))) {
+            return Optional.of(new Exclusion("no entry of flows includes it", true));
+        }
         if (!config.topics().isIncluded(name)) {
             return Optional.of(new Exclusion("topics.include or topics.exclude leaves it out", true));
         }
         String prefix = name.substring(0, Math.max(0, name.indexOf('.')));
         if (!prefix.equals(site) && config.sites().containsKey(prefix)) {
-            return Optional.of(new Exclusion("its name is reserved for a copy from site " + prefix, false));
+            return Optional.of(
+                    new Exclusion("its name is reserved for a copy from site " + prefix, name.endsWith(".heartbeats")));
         }
         if (getRemoteName(site, name).length() > MAX_NAME_LENGTH) {
             return Optional.of(new Exclusion(

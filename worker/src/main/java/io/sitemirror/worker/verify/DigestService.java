@@ -1,6 +1,7 @@
 package io.sitemirror.worker.verify;
 
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.kafka.KafkaClients;
@@ -10,9 +11,12 @@ import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.proto.DigestRequest;
 import io.sitemirror.worker.proto.DigestResponse;
 import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,6 +43,7 @@ public final class DigestService implements AutoCloseable {
             new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
             task -> new Thread(task, "digests"));
     private final String site;
+    private final ObservableValue<MirrorConfig> config;
     private final KafkaClients clients;
     private final Transport transport;
     private final Membership membership;
@@ -46,11 +51,13 @@ public final class DigestService implements AutoCloseable {
 
     public DigestService(
             String site,
+            ObservableValue<MirrorConfig> config,
             KafkaClients clients,
             Transport transport,
             Membership membership,
             ObservableValue<TopicCatalog> catalog) {
         this.site = site;
+        this.config = config;
         this.clients = clients;
         this.transport = transport;
         this.membership = membership;
@@ -97,10 +104,10 @@ public final class DigestService implements AutoCloseable {
             if (!catalog.get().loaded()) {
                 throw new IllegalStateException("Site " + site + " has not loaded its topics yet");
             }
+            Map<String, OriginTopic> topics = new HashMap<>(catalog.get().exportedTopics());
+            topics.keySet().removeIf(name -> !config.get().hasFlow(site, peerSite, name));
             return CompletableFuture.supplyAsync(
-                    () -> OriginDigests.answerRequest(request, catalog.get().exportedTopics(), clients)
-                            .toByteArray(),
-                    readerThread);
+                    () -> OriginDigests.answerRequest(request, topics, clients).toByteArray(), readerThread);
         }
         SiteAssignment origin = membership.getAssignments().get().get(request.getOriginSite());
         if (origin == null || !peerSite.equals(site)) {

@@ -338,6 +338,21 @@ class PositionMirrorTest {
     }
 
     @Test
+    void commitBeforeAnAdoptionRewindsNoSiteThatHasItsOwn() {
+        TopicCatalog catalog = east.catalog.get();
+        mesh.config.set(TestConfigs.createThreeSites("migration: {adopt-topics: true}"));
+        east.catalog.set(new TopicCatalog(true, Map.of(), Map.of(), Map.of("north.orders", "reserved")));
+        mesh.advanceSeconds(2);
+        commitAndWait(east, 40);
+        east.catalog.set(catalog);
+        mesh.advanceSeconds(10);
+        assertPositions(100, 40, 40);
+
+        commitAndWait(north, 110);
+        assertPositions(110, 110, 110);
+    }
+
+    @Test
     void ageRisesOnlyWhileNothingArrives() {
         mesh.cutLink(north, harbor);
         mesh.advanceSeconds(30);

@@ -11,8 +11,6 @@ import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -86,7 +84,7 @@ class OffsetSyncScenarioTest {
     void ignoresALeaderEpochOfAnotherClusterAndClampsACommitBeyondTheOriginEnd() {
         origin.appendMarker(SimulatedSyncSite.PRODUCER, true);
 
-        OriginPosition position = translate(translator -> translator.toOrigin(ORIGIN, 500, 77));
+        OriginPosition position = site.translate(translator -> translator.toOrigin(ORIGIN, 500, 77));
 
         assertThat(position).isEqualTo(createPosition(1));
     }
@@ -213,20 +211,10 @@ class OffsetSyncScenarioTest {
     }
 
     private LocalPosition toLocal(long originOffset) {
-        return translate(translator -> translator.toLocal(COPY, createPosition(originOffset)));
+        return site.translate(translator -> translator.toLocal(COPY, createPosition(originOffset)));
     }
 
     private OriginPosition toOrigin(long offset, int leaderEpoch) {
-        return translate(translator -> translator.toOrigin(COPY, offset, leaderEpoch));
-    }
-
-    /** Returns the result that a newly started worker has after five seconds. */
-    private <T> T translate(Function<OffsetTranslator, T> query) {
-        Worker worker = site.startWorker();
-        AtomicReference<T> result = new AtomicReference<>(query.apply(worker.translator));
-        worker.translator.setChangeListener(partition -> result.set(query.apply(worker.translator)));
-        site.advanceSeconds(5);
-        worker.process.kill();
-        return result.get();
+        return site.translate(translator -> translator.toOrigin(COPY, offset, leaderEpoch));
     }
 }

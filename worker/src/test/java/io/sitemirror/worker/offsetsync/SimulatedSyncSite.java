@@ -21,7 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
@@ -84,6 +86,16 @@ final class SimulatedSyncSite {
 
     void advanceSeconds(long seconds) {
         scheduler.advanceTime(Duration.ofSeconds(seconds));
+    }
+
+    /** Returns the result that a newly started worker has after five seconds. */
+    <T> T translate(Function<OffsetTranslator, T> query) {
+        Worker worker = startWorker();
+        AtomicReference<T> result = new AtomicReference<>(query.apply(worker.translator));
+        worker.translator.setChangeListener(partition -> result.set(query.apply(worker.translator)));
+        advanceSeconds(5);
+        worker.process.kill();
+        return result.get();
     }
 
     Worker startWorker() {

@@ -48,6 +48,7 @@ final class DataLaneFixture implements AutoCloseable {
     final ManualScheduler simulation = new ManualScheduler();
     final SimulatedNetwork network = new SimulatedNetwork(simulation);
     final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
+    final ObservableValue<MirrorConfig> config = new ObservableValue<>(CONFIG);
     final ProblemRegistry problems = new ProblemRegistry();
     final SimulatedProcess[] processes = new SimulatedProcess[2];
     final WorkerInfo[] workers = new WorkerInfo[2];
@@ -139,7 +140,7 @@ final class DataLaneFixture implements AutoCloseable {
         workers[index] = new WorkerInfo(new HostPort("origin", 7400 + index), random.nextLong());
         LogReader reader = readerDecorator.apply(cluster.createLogReader(process));
         servers[index] = SourceServer.start(
-                new SourceContext("north", process, reader, new ObservableValue<>(CONFIG), catalog, problems),
+                new SourceContext("north", process, reader, config, catalog, problems),
                 network.addWorker("north", workers[index].address(), process));
     }
 

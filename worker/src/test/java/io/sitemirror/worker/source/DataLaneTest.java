@@ -14,6 +14,7 @@ import io.sitemirror.worker.proto.FeedRequest;
 import io.sitemirror.worker.source.DataLaneFixture.Subscriber;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -81,6 +82,20 @@ class DataLaneTest {
         lane.exportTopic("payments", topicId, 1);
         lane.advanceMillis(1000);
         assertThat(subscriber.timestamps).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void servesATopicOnlyAlongAFlow() {
+        lane.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: east}, {from: harbor, to: north}]"));
+        Subscriber subscriber = lane.subscribe("orders", 0);
+        lane.advanceMillis(1000);
+        lane.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor, exclude: [orders]}]"));
+        lane.advanceMillis(1000);
+        assertThat(subscriber.position).isNull();
+
+        lane.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor}]"));
+        lane.advanceMillis(1000);
+        assertThat(subscriber.timestamps).containsExactly(0L, 1L, 2L);
     }
 
     @Test

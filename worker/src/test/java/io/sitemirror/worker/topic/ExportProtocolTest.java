@@ -63,7 +63,7 @@ class ExportProtocolTest {
     }
 
     private void publishAndVerify(SiteExports exports) {
-        publisher.publishExports(exports);
+        publisher.publishExports(target -> target.equals("harbor") ? exports : SiteExports.EMPTY);
         scheduler.advanceTime(Duration.ofSeconds(1));
         assertThat(subscriptions.getExports()).isEqualTo(Map.of("north", exports));
     }

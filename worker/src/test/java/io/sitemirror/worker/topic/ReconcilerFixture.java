@@ -42,7 +42,7 @@ final class ReconcilerFixture implements AutoCloseable {
     private final EmbeddedKafka kafka = new EmbeddedKafka(
             1,
             Map.of(
-                    "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+                    "authorizer.class.name", "StandardAuthorizer",
                     "allow.everyone.if.no.acl.found", "true",
                     "log.message.timestamp.type", "LogAppendTime",
                     "log.message.timestamp.before.max.ms", "60000"));
@@ -54,7 +54,7 @@ final class ReconcilerFixture implements AutoCloseable {
     private final ReconcilerContext context = new ReconcilerContext(
             "harbor", config, new TopicAdmin(admin, clients), store, new CycleProblems("harbor", problems));
     private final TopicDiscovery discovery = new TopicDiscovery(context);
-    private final CopyReconciler copyReconciler = new CopyReconciler(context);
+    private final CopyReconciler copyReconciler = new CopyReconciler(context, (site, candidates) -> Map.of());
     Set<String> unlistedTopics = Set.of();
     Set<AclBinding> exportedAcls = Set.of();
 

@@ -3,6 +3,7 @@ package io.sitemirror.worker.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.proto.ExportUpdate;
 import io.sitemirror.worker.testing.DecoderFuzzer;
 import java.io.IOException;
@@ -29,6 +30,10 @@ class TopicCodecTest {
                 new CatalogEntry.Site("nonce", "north", 32),
                 new CatalogEntry.ClusterBinding("east", "cluster"),
                 new CatalogEntry.ListingComplete(),
+                new CatalogEntry.Adoption(
+                        "north.orders",
+                        new Uuid(3, 4),
+                        Map.of(2, new AdoptedPrefix(7, new OriginPosition(ORDERS.topicId(), -1, 9)))),
                 new CatalogEntry.Local("orders", ORDERS.topicId(), 12, ORDERS.configs()),
                 CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true),
                 new CatalogEntry.ImportedAcl("north", ACL))) {

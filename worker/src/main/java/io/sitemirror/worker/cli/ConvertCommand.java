@@ -1,0 +1,42 @@
+package io.sitemirror.worker.cli;
+
+import io.sitemirror.worker.migration.ConfigConverter;
+import io.sitemirror.worker.migration.ConfigConverter.Conversion;
+import io.sitemirror.worker.status.ProblemRegistry;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "convert-mm2",
+        description =
+                "Convert a MirrorMaker 2 configuration. Prints the file to standard output, and all differences to standard error.")
+final class ConvertCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "The properties file of connect-mirror-maker.sh.")
+    private Path file;
+
+    @Mixin
+    private Output output;
+
+    @Spec
+    private CommandSpec command;
+
+    @Override
+    public Integer call() {
+        Conversion conversion = ConfigConverter.convertFile(file);
+        output.printReport(conversion, () -> {
+            conversion.yaml().lines().forEach(output::printLine);
+            conversion.notes().forEach(note -> printDiagnostic("note: " + note));
+            conversion.ignoredKeys().forEach(key -> printDiagnostic("no equivalent: " + key));
+        });
+        return ExitCode.SUCCESS;
+    }
+
+    private void printDiagnostic(String line) {
+        command.commandLine().getErr().println(ProblemRegistry.escapeControlCharacters(line));
+    }
+}

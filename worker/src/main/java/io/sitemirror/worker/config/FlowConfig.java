@@ -1,0 +1,24 @@
+package io.sitemirror.worker.config;
+
+import java.util.List;
+
+/** One direction in which topics are copied. */
+public record FlowConfig(
+        @Setting(description = "The origin site.", siteReference = true)
+        String from,
+
+        @Setting(description = "The target site.", siteReference = true)
+        String to,
+
+        @Setting(description = "Of the mirrored topics, those that this flow copies.", defaultValue = "['.*']")
+        List<NamePattern> include,
+
+        @Setting(description = "Topics that this flow does not copy, even if included.", defaultValue = "[]")
+        List<NamePattern> exclude)
+        implements NameFilter {
+    public FlowConfig {
+        if (from.equals(to)) {
+            throw new IllegalArgumentException("'from' and 'to' must be different sites, found '" + from + "' twice");
+        }
+    }
+}

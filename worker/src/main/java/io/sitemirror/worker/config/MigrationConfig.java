@@ -1,0 +1,14 @@
+package io.sitemirror.worker.config;
+
+/** Settings for sites that ran MirrorMaker 2. */
+public record MigrationConfig(
+        // Off by default, because it trusts another program's stored progress; see journal/mm2-migration.md.
+        @Setting(
+                description = "Continues MirrorMaker 2's remote topics from its stored progress, once it has stopped.",
+                defaultValue = "false")
+        boolean adoptTopics,
+        // Off by default, because it polls every group; turn it on for applications that call RemoteClusterUtils.
+        @Setting(
+                description = "Writes `ORIGIN.checkpoints.internal` and `ORIGIN.heartbeats` for `RemoteClusterUtils`.",
+                defaultValue = "false")
+        boolean compatibilityTopics) {}

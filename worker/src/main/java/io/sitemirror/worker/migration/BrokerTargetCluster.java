@@ -1,0 +1,136 @@
+package io.sitemirror.worker.migration;
+
+import static io.sitemirror.worker.topic.TopicAdmin.getResult;
+
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.topic.TopicAdmin;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClassicGroupsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Reads the state that MirrorMaker 2 keeps at its target in dedicated mode, under the default names. */
+final class BrokerTargetCluster implements TargetCluster {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+    private record CachedProgress(Map<TopicPartition, LogOffsets> offsets, StoredProgress progress) {}
+
+    /** A deferred topic is inspected in every cycle, which must not read an unchanged offset topic again. */
+    private final Map<String, CachedProgress> progressBySite = new HashMap<>();
+
+    private final Admin admin;
+    private final TopicAdmin topics;
+
+    BrokerTargetCluster(Admin admin, KafkaClients clients) {
+        this.admin = admin;
+        topics = new TopicAdmin(admin, clients);
+    }
+
+    @Override
+    public boolean isMirrorMakerRunning(String originSite) {
+        DescribeClassicGroupsOptions options = new DescribeClassicGroupsOptions().timeoutMs((int) TIMEOUT.toMillis());
+        try {
+            return getResult(admin.describeClassicGroups(List.of(originSite + "-mm2"), options)
+                            .all())
+                    .values()
+                    .stream()
+                    .anyMatch(group -> !group.members().isEmpty());
+        } catch (GroupIdNotFoundException e) {
+            return false;
+        }
+    }
+
+    @Override
+    public StoredProgress readProgress(String originSite) {
+        Map<TopicPartition, LogOffsets> offsets =
+                listOffsets(listPartitions("mm2-offsets." + originSite + ".internal"));
+        CachedProgress cached = progressBySite.get(originSite);
+        if (cached == null || !cached.offsets().equals(offsets)) {
+            cached = new CachedProgress(offsets, readOffsetTopic(originSite, offsets));
+            progressBySite.put(originSite, cached);
+        }
+        return cached.progress();
+    }
+
+    @Override
+    public Map<TopicPartition, LogOffsets> listOffsets(List<TopicPartition> partitions) {
+        ToLongFunction<TopicPartition> start =
+                lookUpOffsets(partitions, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+        ToLongFunction<TopicPartition> stable =
+                lookUpOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+        ToLongFunction<TopicPartition> end =
+                lookUpOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+        return partitions.stream()
+                .collect(Collectors.toMap(
+                        partition -> partition,
+                        partition -> new LogOffsets(
+                                start.applyAsLong(partition),
+                                stable.applyAsLong(partition),
+                                end.applyAsLong(partition))));
+    }
+
+    @Override
+    public boolean containsForeignRecords(String topic, int partitionCount) {
+        return topics.containsForeignRecords(topic, partitionCount);
+    }
+
+    private List<TopicPartition> listPartitions(String topic) {
+        try {
+            return getResult(topics.describeTopic(topic)).partitions().stream()
+                    .map(partition -> new TopicPartition(topic, partition.partition()))
+                    .toList();
+        } catch (UnknownTopicOrPartitionException e) {
+            return List.of();
+        }
+    }
+
+    private ToLongFunction<TopicPartition> lookUpOffsets(
+            List<TopicPartition> partitions, OffsetSpec spec, IsolationLevel isolation) {
+        Map<TopicPartition, ListOffsetsResultInfo> offsets = getResult(admin.listOffsets(
+                        partitions.stream().collect(Collectors.toMap(partition -> partition, partition -> spec)),
+                        new ListOffsetsOptions(isolation).timeoutMs((int) TIMEOUT.toMillis()))
+                .all());
+        return partition -> Objects.requireNonNull(offsets.get(partition)).offset();
+    }
+
+    private StoredProgress readOffsetTopic(String originSite, Map<TopicPartition, LogOffsets> offsets) {
+        StoredProgress progress = new StoredProgress(originSite);
+        KafkaConsumer<byte[], byte[]> consumer =
+                topics.createConsumer(List.copyOf(offsets.keySet()), IsolationLevel.READ_COMMITTED);
+        try {
+            long progressNanos = System.nanoTime();
+            // An open transaction hides the later commits of other tasks, so the last stable offset does not suffice.
+            while (offsets.entrySet().stream()
+                    .anyMatch(entry -> consumer.position(entry.getKey(), TIMEOUT)
+                            < entry.getValue().endOffset())) {
+                if (System.nanoTime() - progressNanos > TIMEOUT.toNanos()) {
+                    throw new TimeoutException(
+                            "Cannot read MirrorMaker 2's offset topic to its end; a transaction may be open");
+                }
+                for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+                    progress.applyRecord(record.key(), record.value());
+                    progressNanos = System.nanoTime();
+                }
+            }
+            return progress;
+        } finally {
+            TopicAdmin.closeConsumer(consumer);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package io.sitemirror.worker.migration;
+
+import io.sitemirror.worker.config.ConfigReader;
+import io.sitemirror.worker.config.InvalidConfigException;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.migration.FlowConverter.Filter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.yaml.snakeyaml.DumperOptions;
+import org.yaml.snakeyaml.Yaml;
+
+/** Converts {@code mm2.properties}. Where no setting is equivalent, the result mirrors less and a note says so. */
+public final class ConfigConverter {
+    /** Any other key may be a line of a multi-line secret whose continuation backslash is missing. */
+    private static final Pattern PRINTABLE_KEY = Pattern.compile("[\\w>-]+(\\.[\\w-]+)+|[a-z]{1,16}");
+
+    private static final Pattern STATE_NAME_KEY = Pattern.compile(
+            "(.*\\.)?(offset\\.storage\\.topic|group\\.id|(source|target)\\.cluster\\.alias)|(.*->[^.]*\\.)?name");
+    private static final Pattern TRANSFORM_KEY = Pattern.compile("(.*\\.)?transforms");
+
+    /**
+     * A valid configuration file.
+     *
+     * @param notes what the operator must do or know, each on one line
+     * @param ignoredKeys the keys that had no effect on the result
+     */
+    public record Conversion(String yaml, List<String> notes, List<String> ignoredKeys) {}
+
+    private final Set<String> notes = new LinkedHashSet<>();
+    private final MirrorMakerProperties properties;
+    private final List<String> aliases;
+    private final List<FlowConverter> flows;
+
+    private ConfigConverter(MirrorMakerProperties properties) {
+        this.properties = properties;
+        aliases = MirrorMakerProperties.splitList(properties.getValue("", "clusters", ""));
+        try {
+            MirrorConfig.validateSiteNames(aliases);
+        } catch (IllegalArgumentException e) {
+            throw properties.createError(
+                    "'clusters' must list the sites, as in a file for connect-mirror-maker.sh: " + e.getMessage());
+        }
+        flows = new ArrayList<>();
+        for (String source : aliases) {
+            aliases.stream()
+                    .filter(target -> !target.equals(source))
+                    .map(target -> new FlowConverter(properties, source, target, notes))
+                    .filter(FlowConverter::isEnabled)
+                    .forEach(flows::add);
+        }
+        if (flows.isEmpty()) {
+            throw properties.createError("no flow is enabled; expected a line such as '" + aliases.get(0) + "->"
+                    + aliases.get(1) + ".enabled = true'");
+        }
+    }
+
+    /** Converts {@code file}, or throws {@link InvalidConfigException}. */
+    public static Conversion convertFile(Path file) {
+        Conversion conversion = new ConfigConverter(MirrorMakerProperties.read(file)).convertProperties();
+        ConfigReader.parse(conversion.yaml(), Path.of(file + " (converted)"), null);
+        return conversion;
+    }
+
+    private Conversion convertProperties() {
+        notes.add(
+                "Replace each site's 'workers' address, provide the 'tls' files, and add 'links' to limit bandwidth.");
+        Map<String, Object> sites = new LinkedHashMap<>();
+        aliases.forEach(alias -> sites.put(alias, new SiteConverter(properties, notes).convertSite(alias)));
+        Map<String, Object> document = new LinkedHashMap<>();
+        document.put("sites", sites);
+        document.put("tls", new TreeMap<>(Map.of("ca", "ca.pem", "certificate", "site.pem", "key", "site-key.pem")));
+        document.put("flows", flows.stream().map(this::convertFlow).toList());
+        document.put("topics", convertTopics());
+        document.put("groups", convertGroups());
+        document.put("replication", convertReplication());
+        document.put("migration", new TreeMap<>(Map.of("adopt-topics", true, "compatibility-topics", false)));
+        notes.add(
+                "'adopt-topics' continues the existing remote topics once MirrorMaker 2 has stopped. Set 'compatibility-topics' if applications call RemoteClusterUtils.");
+        List<String> ignoredKeys = listIgnoredKeys();
+        DumperOptions options = new DumperOptions();
+        options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);
+        options.setDereferenceAliases(true);
+        options.setSplitLines(false);
+        return new Conversion(new Yaml(options).dump(document), List.copyOf(notes), ignoredKeys);
+    }
+
+    private Map<String, Object> convertFlow(FlowConverter flow) {
+        flows.stream()
+                .filter(next ->
+                        next.source().equals(flow.target()) && !next.target().equals(flow.source()))
+                .forEach(next -> notes.add(
+                        "Copies are not copied again: %2$s.%1$s.TOPIC at %3$s is no longer updated. A flow from %1$s to %3$s provides %1$s.TOPIC."
+                                .formatted(flow.source(), flow.target(), next.target())));
+        Map<String, Object> section = new LinkedHashMap<>();
+        section.put("from", flow.source());
+        section.put("to", flow.target());
+        section.putAll(toSection(flow.convertTopicFilter(aliases)));
+        return section;
+    }
+
+    private Map<String, Object> convertTopics() {
+        Map<String, Object> section = new LinkedHashMap<>();
+        section.put("exclude", List.of("heartbeats", "__.*", "\\..*", ".*[-.]internal"));
+        notes.add(
+                "Topics that end in '-internal' or '.internal' are excluded, as by MirrorMaker 2 before Kafka 4.0. Remove that pattern to mirror them.");
+        if (flows.stream().filter(FlowConverter::startsAtLatest).count() > 0) {
+            section.put("rules", List.of(new TreeMap<>(Map.of("pattern", ".*", "start", "latest"))));
+            notes.add("'auto.offset.reset = latest' became 'start: latest', which applies to all flows.");
+        }
+        return section;
+    }
+
+    private Map<String, Object> convertGroups() {
+        List<Filter> filters =
+                flows.stream().map(FlowConverter::convertGroupFilter).distinct().toList();
+        notes.add(
+                "Positions of mirrored groups are sent to all sites, also against the direction of a flow, so that groups can move back.");
+        if (filters.size() > 1) {
+            notes.add(
+                    "The flows differ in their groups, but SiteMirror has one group filter. It includes only the groups that all flows included.");
+        }
+        List<List<String>> includes =
+                filters.stream().map(Filter::include).distinct().toList();
+        return toSection(new Filter(
+                includes.size() == 1 ? includes.get(0) : intersectPatterns(includes),
+                filters.stream()
+                        .flatMap(filter -> filter.exclude().stream())
+                        .distinct()
+                        .toList()));
+    }
+
+    private static List<String> intersectPatterns(List<List<String>> patternLists) {
+        return patternLists.contains(List.of())
+                ? List.of()
+                : List.of(patternLists.stream()
+                        .map(patterns -> "(?=(?:" + String.join("|", patterns) + ")\\z)")
+                        .collect(Collectors.joining("", "", ".*")));
+    }
+
+    private Map<String, Object> convertReplication() {
+        Set<Integer> factors =
+                flows.stream().map(FlowConverter::getReplicationFactor).collect(Collectors.toSet());
+        Set<Boolean> aclSyncs = flows.stream()
+                .map(flow -> flow.getBoolean("sync.topic.acls.enabled", true))
+                .collect(Collectors.toSet());
+        if (factors.size() > 1) {
+            notes.add("The flows differ in 'replication.factor'; the highest applies to all sites.");
+        }
+        if (aclSyncs.contains(true)) {
+            notes.add("MirrorMaker 2 mirrored topic ACLs. 'sync-acls' also mirrors group ACLs, so it is left off.");
+        }
+        return new TreeMap<>(Map.of("factor", Collections.max(factors), "sync-acls", false));
+    }
+
+    private List<String> listIgnoredKeys() {
+        List<String> keys = properties.getUnusedKeys().stream()
+                .filter(PRINTABLE_KEY.asMatchPredicate())
+                .toList();
+        int malformedCount = properties.getUnusedKeys().size() - keys.size();
+        if (malformedCount > 0) {
+            notes.add(malformedCount
+                    + " lines have no valid key. They are not shown, because they may be part of a secret.");
+        }
+        for (String key : keys) {
+            if (STATE_NAME_KEY.matcher(key).matches()) {
+                notes.add("'" + key
+                        + "' renames MirrorMaker 2's state, but adoption finds it only under the default names.");
+            } else if (TRANSFORM_KEY.matcher(key).matches()) {
+                notes.add(
+                        "'" + key + "' has no equivalent: records and fields that a transform removed are now copied.");
+            }
+        }
+        return keys;
+    }
+
+    private static Map<String, Object> toSection(Filter filter) {
+        Map<String, Object> section = new LinkedHashMap<>();
+        section.put("include", filter.include());
+        section.put("exclude", filter.exclude());
+        return section;
+    }
+}

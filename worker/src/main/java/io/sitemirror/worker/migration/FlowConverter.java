@@ -1,0 +1,111 @@
+package io.sitemirror.worker.migration;
+
+import static io.sitemirror.worker.migration.MirrorMakerProperties.splitList;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+
+/** Reads the effective settings of one enabled flow, and adds to {@code notes} what SiteMirror does differently. */
+record FlowConverter(MirrorMakerProperties properties, String source, String target, Set<String> notes) {
+    private static final String PACKAGE = "org.apache.kafka.connect.mirror.";
+
+    /** The patterns of a topic or group filter. */
+    record Filter(List<String> include, List<String> exclude) {}
+
+    boolean isEnabled() {
+        return getBoolean("enabled", false);
+    }
+
+    boolean getBoolean(String key, boolean defaultValue) {
+        return properties.getBoolean(getName() + ".", key, defaultValue);
+    }
+
+    int getReplicationFactor() {
+        String factor = getValue("replication.factor", "0");
+        if (!factor.matches("-1|\\d{1,4}")) {
+            throw properties.createError(
+                    "'replication.factor' of " + getName() + " must be an integer, found '" + factor + "'");
+        }
+        return Math.max(0, Integer.parseInt(factor));
+    }
+
+    /** Returns the topic filter, which also excludes the copies that MirrorMaker 2 has made at the source. */
+    Filter convertTopicFilter(List<String> aliases) {
+        Filter filter = convertFilter("topics", "topic.filter.class", "DefaultTopicFilter", ".*\\.replica");
+        List<String> exclude = new ArrayList<>(filter.exclude());
+        String policy = getValue("replication.policy.class", PACKAGE + "DefaultReplicationPolicy");
+        String separator = getValue("replication.policy.separator", ".");
+        String consequence = " Copies are named " + source
+                + ".TOPIC, so the existing ones cannot be adopted: topics are copied again, and consumers need the new names.";
+        if (!policy.equals(PACKAGE + "DefaultReplicationPolicy")) {
+            notes.add(getName() + ": " + policy + " has no equivalent." + consequence + " A flow from " + target
+                    + " mirrors the old copies unless you exclude them.");
+        } else {
+            exclude.add("(" + String.join("|", aliases) + ")" + separator.replaceAll("\\W", "\\\\$0") + ".*");
+            if (!separator.equals(".")) {
+                notes.add(getName() + ": replication.policy.separator '" + separator + "' has no equivalent."
+                        + consequence);
+            }
+        }
+        return new Filter(filter.include(), exclude);
+    }
+
+    Filter convertGroupFilter() {
+        Filter filter = convertFilter(
+                "groups", "group.filter.class", "DefaultGroupFilter", "console-consumer-.*, connect-.*, __.*");
+        boolean commitsOffsets = getBoolean("sync.group.offsets.enabled", false);
+        if (!getBoolean("emit.checkpoints.enabled", true)) {
+            return new Filter(List.of(), filter.exclude());
+        }
+        if (!commitsOffsets) {
+            notes.add(getName()
+                    + ": sync.group.offsets.enabled was false, but SiteMirror commits the positions of all mirrored groups at "
+                    + target + ".");
+        }
+        return filter;
+    }
+
+    /** Returns whether a partition without progress starts at its end. */
+    boolean startsAtLatest() {
+        String key = "consumer.auto.offset.reset";
+        List<String> values =
+                List.of(getValue(key, ""), getValue("source." + key, ""), properties.getValue(source + ".", key, ""));
+        return values.stream().anyMatch("latest"::equalsIgnoreCase);
+    }
+
+    private Filter convertFilter(String key, String classKey, String defaultClass, String defaultExclude) {
+        List<String> include = parsePatterns(key, getValue(key, ".*"));
+        List<String> exclude = parsePatterns(
+                key + ".exclude", getValue(key + ".exclude", getValue(key + ".blacklist", defaultExclude)));
+        if (!getValue(classKey, PACKAGE + defaultClass).equals(PACKAGE + defaultClass)) {
+            notes.add(getName() + ": '" + classKey + "' has no equivalent, so no " + key
+                    + " are included. Add their patterns.");
+            return new Filter(List.of(), exclude);
+        }
+        return new Filter(include, exclude);
+    }
+
+    private List<String> parsePatterns(String key, String value) {
+        List<String> patterns = splitList(value);
+        // MirrorMaker 2 compiles one alternation, in which a group or an inline flag can span several elements.
+        String alternation = String.join("|", patterns);
+        try {
+            Pattern.compile(alternation);
+        } catch (PatternSyntaxException e) {
+            throw properties.createError(
+                    "'" + key + "' of " + getName() + " is not a list of regular expressions: " + e.getDescription());
+        }
+        return alternation.contains("(") || alternation.contains("[") ? List.of(alternation) : patterns;
+    }
+
+    private String getValue(String key, String defaultValue) {
+        return properties.getValue(getName() + ".", key, defaultValue);
+    }
+
+    private String getName() {
+        return source + "->" + target;
+    }
+}

@@ -1,0 +1,58 @@
+package io.sitemirror.worker.migration;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source offsets of one MirrorMaker 2 flow, built from the records of Kafka Connect's offset topic. A key is
+ * {@code ["MirrorSourceConnector", {"cluster", "topic", "partition"}]}, and a value names the last copied offset.
+ */
+final class StoredProgress {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
+    private final String originSite;
+
+    StoredProgress(String originSite) {
+        this.originSite = originSite;
+    }
+
+    /** Applies the next record. A tombstone or an unreadable value removes the partition's progress. */
+    void applyRecord(byte @Nullable [] key, byte @Nullable [] value) {
+        JsonNode keyNode = parseJson(key);
+        JsonNode source = keyNode.path(1);
+        if (!keyNode.path(0).asText().equals("MirrorSourceConnector")
+                || !source.path("cluster").asText().equals(originSite)
+                || !source.path("partition").isInt()) {
+            return;
+        }
+        TopicPartition partition = new TopicPartition(
+                source.path("topic").asText(), source.path("partition").intValue());
+        JsonNode offset = parseJson(value).path("offset");
+        if (offset.isIntegralNumber() && offset.longValue() >= 0) {
+            nextOffsets.put(partition, offset.longValue() + 1);
+        } else {
+            nextOffsets.remove(partition);
+        }
+    }
+
+    /** Returns the first origin offset that is not known to be copied, or null without progress. */
+    @Nullable
+    Long findNextOffset(TopicPartition originPartition) {
+        return nextOffsets.get(originPartition);
+    }
+
+    private static JsonNode parseJson(byte @Nullable [] bytes) {
+        try {
+            return bytes == null ? MissingNode.getInstance() : JSON.readTree(bytes);
+        } catch (IOException e) {
+            return MissingNode.getInstance();
+        }
+    }
+}

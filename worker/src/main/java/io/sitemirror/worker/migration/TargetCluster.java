@@ -1,0 +1,26 @@
+package io.sitemirror.worker.migration;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/** The blocking reads that an adoption needs from the local cluster. */
+interface TargetCluster {
+    /** The offsets of one partition. {@code stableOffset} is below {@code endOffset} during a transaction. */
+    record LogOffsets(long startOffset, long stableOffset, long endOffset) {
+        boolean isEmpty() {
+            return startOffset == endOffset;
+        }
+    }
+
+    /** Returns whether the Kafka Connect group of the flow from {@code originSite} has a member. */
+    boolean isMirrorMakerRunning(String originSite);
+
+    /** Reads the committed progress of the flow from {@code originSite}; it is empty if the flow never ran. */
+    StoredProgress readProgress(String originSite);
+
+    Map<TopicPartition, LogOffsets> listOffsets(List<TopicPartition> partitions);
+
+    /** Returns whether the first record of any partition lacks the origin header. */
+    boolean containsForeignRecords(String topic, int partitionCount);
+}

@@ -1,0 +1,194 @@
+package io.sitemirror.worker.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sitemirror.worker.config.ConfigReader;
+import io.sitemirror.worker.config.InvalidConfigException;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.migration.ConfigConverter.Conversion;
+import io.sitemirror.worker.topic.TopicNames;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.connect.mirror.DefaultTopicFilter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConfigConverterTest {
+    private static final String ONE_FLOW = """
+            clusters = north, east, harbor
+            north.bootstrap.servers = 127.0.0.1:1, 127.0.0.1:4
+            east.bootstrap.servers = 127.0.0.1:2
+            harbor.bootstrap.servers = 127.0.0.1:3
+            north->east.enabled = true
+            """;
+
+    @TempDir
+    private Path directory;
+
+    private Conversion conversion;
+    private MirrorConfig config;
+
+    @Test
+    void keepsTheDirectionAndFilterOfEachFlow() throws IOException {
+        convertText(ONE_FLOW + "topics = orders\neast->harbor.enabled = TRUE\neast->harbor.topics = audit");
+
+        assertThat(selectMirrored("north", "east", "orders", "audit")).containsExactly("orders");
+        assertThat(selectMirrored("east", "harbor", "orders", "audit")).containsExactly("audit");
+        assertThat(selectMirrored("east", "north", "orders", "audit")).isEmpty();
+        assertThat(selectMirrored("north", "harbor", "orders", "audit")).isEmpty();
+        assertNote("east.north.TOPIC at harbor is no longer updated");
+    }
+
+    @Test
+    void excludesWhatMirrorMakerNeverCopiedAndItsOwnTopics() throws IOException {
+        convertText(ONE_FLOW);
+
+        assertThat(selectMirrored(
+                        "north",
+                        "east",
+                        "orders",
+                        "heartbeats",
+                        "east.heartbeats",
+                        "mm2-offsets.east.internal",
+                        "west.checkpoints.internal",
+                        "harbor.east.orders",
+                        "north.pole",
+                        "__schemas",
+                        ".hidden",
+                        "orders.replica"))
+                .containsExactly("orders");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "'';''",
+                "orders.* , audit;.*-dlq",
+                ".*;(?i)ORDERS,AUDIT",
+                "(orders,audit);''",
+                "orders|audit;a[u,x]dit"
+            })
+    void selectsTheSameTopicsAsMirrorMakersFilter(String include, String exclude) throws IOException {
+        String[] names = {"orders", "orders-dlq", "audit", "billing"};
+        convertText(ONE_FLOW + "topics=" + include + "\ntopics.exclude=" + exclude);
+        try (DefaultTopicFilter filter = new DefaultTopicFilter()) {
+            filter.configure(Map.of("topics", include, "topics.exclude", exclude));
+
+            assertThat(selectMirrored("north", "east", names))
+                    .isEqualTo(Arrays.stream(names)
+                            .filter(filter::shouldReplicateTopic)
+                            .toList());
+        }
+    }
+
+    @Test
+    void includesOnlyTheGroupsOfAllFlows() throws IOException {
+        convertText(
+                ONE_FLOW
+                        + "groups = a.*, b\neast->north.enabled = true\neast->north.groups = ab, b, c\neast->north.groups.blacklist = b");
+
+        assertThat(List.of("a", "ab", "abc", "b", "c"))
+                .filteredOn(config.groups()::isIncluded)
+                .containsExactly("ab");
+        assertNote("The flows differ in their groups");
+        assertNote("sync.group.offsets.enabled was false");
+    }
+
+    @Test
+    void excludesCopiesWithAnotherSeparator() throws IOException {
+        convertText(ONE_FLOW + "replication.policy.separator = -");
+
+        assertThat(selectMirrored("north", "east", "orders", "east-orders")).containsExactly("orders");
+        assertNote("replication.policy.separator '-'");
+    }
+
+    @Test
+    void namesWhatHasNoEquivalent() throws IOException {
+        convertText(ONE_FLOW + """
+                replication.policy.class = IdentityReplicationPolicy
+                topic.filter.class = com.example.Filter
+                north.consumer.auto.offset.reset = latest
+                north->east.transforms = mask
+                east.group.id = mirror
+                tasks.max = 8
+                """);
+
+        assertThat(conversion.ignoredKeys()).containsExactly("east.group.id", "north->east.transforms", "tasks.max");
+        assertThat(selectMirrored("north", "east", "orders")).isEmpty();
+        assertThat(config.topics().getRule("orders").start()).isEqualTo(StartPosition.LATEST);
+        List.of("IdentityReplicationPolicy", "topic.filter.class", "transforms", "east.group.id")
+                .forEach(this::assertNote);
+    }
+
+    @Test
+    void replacesSecretsWithPlaceholders() throws IOException {
+        convertText(ONE_FLOW + """
+                security.protocol = SASL_SSL
+                east.security.protocol = SSL
+                north.sasl.jaas.config = Module required
+                  password="SECRET";
+                SECRETx0
+                east.producer.ssl.key.password = SECRET
+                east.ssl.keystore.location = ${vault:SECRET}
+                harbor.sasl.oauthbearer.token.endpoint.url = https://user:SECRET@login.example
+                harbor.plugin.token = SECRET
+                """);
+
+        assertThat(conversion.toString()).doesNotContain("SECRET");
+        assertThat(config.getSite("north").kafkaProperties())
+                .containsEntry("security.protocol", "SASL_SSL")
+                .containsEntry("sasl.jaas.config", "${env:NORTH_SASL_JAAS_CONFIG}");
+        assertThat(config.getSite("east").kafkaProperties()).containsEntry("security.protocol", "SSL");
+        assertNote("EAST_SSL_KEY_PASSWORD");
+    }
+
+    @Test
+    void ignoresAByteOrderMarkAndWindowsLineEnds() throws IOException {
+        convertText(ONE_FLOW);
+        Conversion expected = conversion;
+        convertText("\uFEFF" + ONE_FLOW.replace("\n", " \r\n"));
+
+        assertThat(conversion).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "clusters =;must list the sites", "clusters = north, e.ast;site name 'e.ast'",
+                        "clusters = north, east, west;west.bootstrap.servers",
+                "north->east.enabled = false;no flow is enabled", "north->east.enabled = yes;true or false",
+                        "topics = *;regular expressions",
+                "replication.factor = three;must be an integer"
+            })
+    void namesTheCauseOfARejection(String line, String message) {
+        assertThatThrownBy(() -> convertText(ONE_FLOW + line))
+                .isInstanceOf(InvalidConfigException.class)
+                .hasMessageContaining(message);
+    }
+
+    private void convertText(String text) throws IOException {
+        conversion = ConfigConverter.convertFile(Files.writeString(directory.resolve("mm2.properties"), text));
+        config = ConfigReader.parse(conversion.yaml(), directory.resolve("sitemirror.yaml"), null);
+    }
+
+    private List<String> selectMirrored(String origin, String target, String... topics) {
+        return Arrays.stream(topics)
+                .filter(topic -> config.hasFlow(origin, target, topic)
+                        && TopicNames.findExclusion(config, origin, topic).isEmpty())
+                .toList();
+    }
+
+    private void assertNote(String text) {
+        assertThat(conversion.notes()).anyMatch(note -> note.contains(text));
+    }
+}
