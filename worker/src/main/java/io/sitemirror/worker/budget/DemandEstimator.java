@@ -3,86 +3,85 @@ package io.sitemirror.worker.budget;
 import io.sitemirror.worker.link.pacing.Pacer;
 
 /**
- * Derives a worker's demand from the use of its pacer.
+ * Derives a worker's demand from the use and the backlog of its pacer.
  *
- * <p>A steady worker asks for its average, because the rest belongs to workers with a backlog. It is then often
- * saturated, so saturation alone does not indicate a backlog. It only raises the demand, slowly at first. The worker is
- * backlogged once the bytes that it has sent above its average exceed what a burst explains (a cumulative sum test).
+ * <p>The steady rate is slightly below the average arrival rate. While another worker has a large backlog, a steady
+ * worker thus keeps a short queue, which absorbs the variation of its load, and leaves no part of its share unused.
  */
 final class DemandEstimator {
+    private static final double STEADY_FRACTION = 0.9;
     private static final double LONG_AVERAGING_SECONDS = 2.0;
-    private static final double SHORT_AVERAGING_SECONDS = 0.5;
+    private static final double SHORT_AVERAGING_SECONDS = 0.4;
+
+    /** The long average stays within this factor of the short one, so that it follows a step of the load. */
+    private static final double MAX_AVERAGE_RATIO = 1.25;
+
+    /** A backlog that takes longer than this is an estimate, whose changes do not show the arrival rate. */
+    private static final double LARGE_BACKLOG_SECONDS = 1.5;
+
+    /** A queue this short has drained before a grant could arrive. */
+    private static final double BURST_SECONDS = 0.02;
+
+    private static final double MIN_BACKLOG_SECONDS = 0.1;
     private static final double MAX_UNUSED_FRACTION = 0.05;
-    private static final double GROWTH_COEFFICIENT = 0.015;
-    private static final double SURGE_FACTOR = 1.1;
-    private static final double SURGE_SECONDS = 0.15;
-    private static final double MIN_SATURATION_SECONDS = 0.09;
-    private static final double PERSISTENT_SATURATION_SECONDS = 1.0;
-    private static final double BACKLOG_END_SECONDS = 0.09;
-    private static final double MAX_GROWTH_FACTOR = 4;
+
+    /** For this long, TCP's slow start or the first fetches may keep a backlog from using its share. */
+    private static final double RAMP_UP_SECONDS = 0.8;
+
+    private static final double MIN_SATURATION_SECONDS = 0.14;
+
+    private static final double UNSATURATED_GROWTH_FACTOR = 1.1;
 
     private Pacer.Usage previousUsage;
     private long previousNanos;
-    private double averageRate;
+    private double longArrivalRate;
+    private double shortArrivalRate;
+    private double usedRate;
+    private double backlogSeconds;
     private double saturatedSeconds;
-    private double surgeBytes;
-    private double unsaturatedSeconds;
-    private double steadySeconds;
-    private double steadyBytes;
-    private boolean surging;
 
     DemandEstimator(Pacer.Usage usage, long nowNanos) {
         previousUsage = usage;
         previousNanos = nowNanos;
     }
 
-    /** Returns the demand after the interval that ends at {@code nowNanos}. */
-    Demand addSample(Pacer.Usage usage, long nowNanos) {
+    /** Returns the demand after the interval that ends at {@code nowNanos}, on a link that leases {@code totalRate}. */
+    Demand addSample(Pacer.Usage usage, long totalRate, long nowNanos) {
         double seconds = Math.max(1, nowNanos - previousNanos) / 1e9;
         long usedBytes = Math.max(0, usage.usedBytes() - previousUsage.usedBytes());
-        boolean saturated = usage.throttleCount() > previousUsage.throttleCount()
-                && usage.unusedBytes() - previousUsage.unusedBytes() <= usedBytes * MAX_UNUSED_FRACTION;
+        long unusedBytes = usage.unusedBytes() - previousUsage.unusedBytes();
+        usedRate = updateAverage(usedRate, usedBytes / seconds, seconds / SHORT_AVERAGING_SECONDS);
+        if (Math.max(usage.backlogBytes(), previousUsage.backlogBytes())
+                < LARGE_BACKLOG_SECONDS * Math.max(usedRate, totalRate / 10.0)) {
+            addArrivals(usedBytes + usage.backlogBytes() - previousUsage.backlogBytes(), seconds);
+        }
+        backlogSeconds = usage.backlogBytes() > MIN_BACKLOG_SECONDS * usedRate ? backlogSeconds + seconds : 0;
+        saturatedSeconds = unusedBytes <= usedBytes * MAX_UNUSED_FRACTION ? saturatedSeconds + seconds : 0;
         previousUsage = usage;
         previousNanos = nowNanos;
-        double rate = usedBytes / seconds;
-        boolean unconstrained = unsaturatedSeconds > SHORT_AVERAGING_SECONDS;
-        averageRate += (rate - averageRate)
-                * Math.min(1, seconds / (unconstrained ? SHORT_AVERAGING_SECONDS : LONG_AVERAGING_SECONDS));
-        if (saturated) {
-            addSaturatedInterval(seconds, rate);
-        } else {
-            addUnsaturatedInterval(seconds, usedBytes);
-        }
-        if (surging) {
-            return new Demand((long) (MAX_GROWTH_FACTOR * Math.max(rate, averageRate)), true);
-        }
-        double growth = GROWTH_COEFFICIENT * (saturatedSeconds + Math.pow(saturatedSeconds, 2));
-        return new Demand(
-                (long) (averageRate * Math.min(MAX_GROWTH_FACTOR, 1 + growth)),
-                saturatedSeconds >= PERSISTENT_SATURATION_SECONDS);
+
+        double steadyRate = Math.min((double) totalRate, Math.max(0, STEADY_FRACTION * longArrivalRate));
+        double backlogBytes = Math.max(0, usage.backlogBytes() - BURST_SECONDS * steadyRate);
+        return new Demand((long) steadyRate, (long) backlogBytes, getMaxRate(totalRate));
     }
 
-    private void addSaturatedInterval(double seconds, double rate) {
-        unsaturatedSeconds = 0;
-        steadySeconds = 0;
-        steadyBytes = 0;
-        saturatedSeconds += seconds;
-        surgeBytes = Math.max(0, surgeBytes + (rate - SURGE_FACTOR * averageRate) * seconds);
-        surging |= saturatedSeconds >= MIN_SATURATION_SECONDS && surgeBytes >= SURGE_SECONDS * averageRate;
+    private void addArrivals(long byteCount, double seconds) {
+        double rate = byteCount / seconds;
+        shortArrivalRate = Math.max(0, updateAverage(shortArrivalRate, rate, seconds / SHORT_AVERAGING_SECONDS));
+        longArrivalRate = Math.min(
+                shortArrivalRate * MAX_AVERAGE_RATIO,
+                Math.max(
+                        shortArrivalRate / MAX_AVERAGE_RATIO,
+                        updateAverage(longArrivalRate, rate, seconds / LONG_AVERAGING_SECONDS)));
     }
 
-    private void addUnsaturatedInterval(double seconds, long usedBytes) {
-        saturatedSeconds = 0;
-        surgeBytes = 0;
-        // The first interval still contains the end of the backlog.
-        if (unsaturatedSeconds > 0) {
-            steadySeconds += seconds;
-            steadyBytes += usedBytes;
-        }
-        unsaturatedSeconds += seconds;
-        if (surging && steadySeconds >= BACKLOG_END_SECONDS) {
-            surging = false;
-            averageRate = steadyBytes / steadySeconds;
-        }
+    private long getMaxRate(long totalRate) {
+        return backlogSeconds < RAMP_UP_SECONDS || saturatedSeconds >= MIN_SATURATION_SECONDS
+                ? totalRate
+                : Math.min(totalRate, (long) (usedRate * UNSATURATED_GROWTH_FACTOR));
+    }
+
+    private static double updateAverage(double average, double sample, double weight) {
+        return average + (sample - average) * Math.min(1, weight);
     }
 }

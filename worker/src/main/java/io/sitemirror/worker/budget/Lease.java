@@ -80,7 +80,7 @@ final class Lease {
     }
 
     Demand getDemand() {
-        return new Demand(request.getDemandRate(), request.getBacklogged());
+        return new Demand(request.getSteadyRate(), request.getBacklogBytes(), request.getMaxRate());
     }
 
     int getSiteGeneration() {

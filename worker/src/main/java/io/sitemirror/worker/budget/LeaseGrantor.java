@@ -21,7 +21,8 @@ import java.util.Map;
  * it knows all earlier leases, it only renews them. Then it sets rates.
  */
 final class LeaseGrantor {
-    private static final long MAX_RATE = 1L << 48;
+    /** The upper bound of the rates and sizes in a request. */
+    static final long MAX_VALUE = 1L << 48;
 
     private final LeasePool outboundPool = new LeasePool();
     private final LeasePool inboundPool = new LeasePool();
@@ -42,8 +43,10 @@ final class LeaseGrantor {
             Map<String, SiteAssignment> assignments,
             long nowNanos)
             throws ProtocolException {
-        checkRate("held_rate", request.getHeldRate());
-        checkRate("demand_rate", request.getDemandRate());
+        checkRange("held_rate", request.getHeldRate());
+        checkRange("steady_rate", request.getSteadyRate());
+        checkRange("backlog_bytes", request.getBacklogBytes());
+        checkRange("max_rate", request.getMaxRate());
         boolean inbound = link.peers().contains(connection.getPeerSite());
         if (inbound) {
             predecessorEndNanos =
@@ -74,9 +77,9 @@ final class LeaseGrantor {
         return Math.max(confirmedNanos, unanimousNanos) + LeaseTiming.LEASE_NANOS;
     }
 
-    private static void checkRate(String name, long rate) throws ProtocolException {
-        if (rate < 0 || rate > MAX_RATE) {
-            throw new ProtocolException(name + " " + rate + " is outside [0, " + MAX_RATE + "]");
+    private static void checkRange(String name, long value) throws ProtocolException {
+        if (value < 0 || value > MAX_VALUE) {
+            throw new ProtocolException(name + " " + value + " is outside [0, " + MAX_VALUE + "]");
         }
     }
 }

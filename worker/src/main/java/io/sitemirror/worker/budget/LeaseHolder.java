@@ -33,7 +33,9 @@ final class LeaseHolder implements ConnectionHandler {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
     private static final long EXTENSION_THRESHOLD_NANOS = Duration.ofMillis(400).toNanos();
     private static final double SIGNIFICANT_DECREASE = 0.98;
-    private static final double MIN_BACKLOG_DEMAND = 0.01;
+
+    /** A smaller change of the demand, as a fraction of the total rate, waits for the next renewal. */
+    private static final double MIN_URGENT_CHANGE = 0.01;
 
     /** A new leader may not know a member that joined more recently than this, so such a member extends no lease. */
     private static final long MIN_MEMBERSHIP_NANOS = LeaseTiming.LEASE_NANOS;
@@ -50,7 +52,8 @@ final class LeaseHolder implements ConnectionHandler {
     private @Nullable WorkerInfo leader;
     private @Nullable ReconnectingConnection connection;
     private @Nullable GenerationRange memberGenerations;
-    private Demand demand = new Demand(0, false);
+    private Demand demand = new Demand(0, 0, 0);
+    private Demand reportedDemand = demand;
     private long maxRate;
     private long rate;
     private long leaseStartNanos;
@@ -144,18 +147,22 @@ final class LeaseHolder implements ConnectionHandler {
 
     private void sampleDemand() {
         long nowNanos = scheduler.getNanoTime();
-        demand = estimator.addSample(pacers.getPacer(request.getLink()).getUsage(), nowNanos);
+        demand = estimator.addSample(pacers.getPacer(request.getLink()).getUsage(), maxRate, nowNanos);
         if (nowNanos - leaseStartNanos >= LeaseTiming.MAX_EXTENSION_NANOS) {
             rate = 0;
         }
         if (rate > 0 && expiryNanos - nowNanos < EXTENSION_THRESHOLD_NANOS) {
             confirmer.requestConfirmation(this::onMembershipConfirmed);
         }
-        if (demand.backlogged() != request.getBacklogged()
-                || (demand.backlogged() && demand.rate() > 2 * request.getDemandRate())
-                || nowNanos - request.getRequestTimeNanos() >= LeaseTiming.RENEWAL_INTERVAL.toNanos()) {
+        if (hasUrgentChange() || nowNanos - request.getRequestTimeNanos() >= LeaseTiming.RENEWAL_INTERVAL.toNanos()) {
             sendRequest();
         }
+    }
+
+    private boolean hasUrgentChange() {
+        long newRate = demand.getRequiredRate(Demand.DRAIN_SECONDS);
+        long oldRate = reportedDemand.getRequiredRate(Demand.DRAIN_SECONDS);
+        return Math.abs(newRate - oldRate) > Math.min(newRate, oldRate) + maxRate * MIN_URGENT_CHANGE;
     }
 
     private void onMembershipConfirmed(SiteAssignment assignment, long confirmedNanos) {
@@ -174,12 +181,12 @@ final class LeaseHolder implements ConnectionHandler {
 
     private void sendRequest() {
         if (connection != null && connection.isWritable()) {
-            long minDemandRate =
-                    demand.backlogged() && demand.rate() > 2 * rate ? (long) (maxRate * MIN_BACKLOG_DEMAND) : 0;
+            reportedDemand = demand;
             connection.send(request.setRequestTimeNanos(scheduler.getNanoTime())
                     .setHeldRate(rate)
-                    .setDemandRate(Math.max(minDemandRate, Math.min(demand.rate(), maxRate)))
-                    .setBacklogged(demand.backlogged())
+                    .setSteadyRate(demand.steadyRate())
+                    .setBacklogBytes(Math.min(demand.backlogBytes(), LeaseGrantor.MAX_VALUE))
+                    .setMaxRate(demand.maxRate())
                     .build());
         }
     }

@@ -35,6 +35,17 @@ public interface Connection {
      */
     boolean isWritable();
 
+    /**
+     * States how many more bytes the caller would send if the connection accepted them. Workers divide a link's budget by
+     * these estimates. Without one, the transport infers it from how long the connection has been busy.
+     */
+    default void reportBacklog(long byteCount) {}
+
+    /** Returns the bytes that were written to the network but not confirmed by the peer, or 0 if that is unknown. */
+    default long getInFlightBytes() {
+        return 0;
+    }
+
     /** Closes the connection after queued messages. The handler receives no further call. */
     void close();
 }

@@ -35,6 +35,7 @@ final class FrameSender {
     private final Connection connection;
     private final Supplier<FeedEvent> heartbeatFactory;
     private final CompressionPolicy compression = new CompressionPolicy();
+    private final BacklogEstimator backlog = new BacklogEstimator();
     private @Nullable Cancellable sendTimer;
     private boolean heartbeatDue;
     private boolean linkBlocked;
@@ -67,6 +68,10 @@ final class FrameSender {
         windowBytes = newWindowBytes;
         releasedCredit = newReleasedCredit;
         scheduleSend();
+    }
+
+    BacklogEstimator.StreamBacklog createStreamBacklog() {
+        return backlog.new StreamBacklog();
     }
 
     void addReadyStream(OutboundStream stream) {
@@ -121,12 +126,14 @@ final class FrameSender {
             }
             ByteBuf frame = encoder.encodeFrame(writer.getPayload(), compression.getPayloadCompression());
             compression.addEncodedBytes(frame.readableBytes());
+            backlog.addEncodedBytes(frame.readableBytes());
             connection.send(frame);
             nowNanos = scheduler.getNanoTime();
         }
         sendTimer = null;
         sliceEndNanos = nowNanos;
         compression.addEncodingTime(nowNanos - startNanos);
+        connection.reportBacklog(backlog.getEncodedBytes(writer.getPayload().readableBytes()));
         boolean writable = connection.isWritable();
         linkBlocked = !writable && hasOutput();
         if (writable) {

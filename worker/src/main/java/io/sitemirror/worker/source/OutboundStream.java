@@ -52,6 +52,7 @@ final class OutboundStream implements LogListener {
     private final FrameSender sender;
     private final StreamBuffer buffer;
     private final StreamHealth health;
+    private final BacklogEstimator.StreamBacklog backlog;
     private State state = State.NOT_EXPORTED;
     private @Nullable Long unresolvedTimestampMs;
     private @Nullable LogCursor cursor;
@@ -68,6 +69,7 @@ final class OutboundStream implements LogListener {
         this.context = context;
         this.admission = admission;
         this.sender = sender;
+        backlog = sender.createStreamBacklog();
         id = subscribe.getStreamId();
         partition = new TopicIdPartition(
                 TopicIds.fromProto(subscribe.getTopicId()),
@@ -131,6 +133,7 @@ final class OutboundStream implements LogListener {
         int credit = buffer.writeNext(writer);
         unreleasedCredit += credit;
         admission.releaseBuffer(previousSize - buffer.getSize());
+        backlog.onWritten(previousSize - buffer.getSize());
         if (!buffer.isEmpty()) {
             sender.addReadyStream(this);
         }
@@ -169,12 +172,18 @@ final class OutboundStream implements LogListener {
     public void onChunk(LogChunk chunk) {
         health.clearError();
         health.onChunk(chunk, context.scheduler());
+        long offsetCount =
+                chunk.nextPosition().offset() - buffer.getEndPosition().offset();
         long size = 0;
         if (cursor != null
                 && chunk.nextPosition().offset() != buffer.getEndPosition().offset()) {
             size = buffer.addChunk(chunk, cursor.getCaughtUpNanos());
             sender.addReadyStream(this);
         }
+        backlog.onFetched(
+                buffer.getSize(),
+                chunk.lastStableOffset() - chunk.nextPosition().offset(),
+                (double) size / Math.max(1, offsetCount));
         admission.onFetched(this, size);
         if (chunk.nextPosition().offset() < chunk.lastStableOffset() || !hasCredit()) {
             pauseFetching();
@@ -194,6 +203,7 @@ final class OutboundStream implements LogListener {
 
     @Override
     public void onError(KafkaException error) {
+        backlog.clear();
         health.reportError(error);
     }
 
@@ -248,6 +258,7 @@ final class OutboundStream implements LogListener {
     }
 
     private void openCursor() {
+        backlog.onOpen();
         cursor = context.reader().openCursor(partition, buffer.getEndPosition(), IsolationLevel.READ_COMMITTED, this);
         pauseFetching();
     }
@@ -267,6 +278,7 @@ final class OutboundStream implements LogListener {
             cursor = null;
         }
         admission.removeStream(this);
+        backlog.clear();
         health.clearError();
         health.clearTransaction();
     }

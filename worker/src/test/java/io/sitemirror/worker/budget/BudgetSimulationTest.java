@@ -50,7 +50,7 @@ class BudgetSimulationTest {
     private static void runSimulation(long seed, Consumer<SimulatedLink> mutation) {
         SimulatedLink link = new SimulatedLink(seed, 1 + (int) (seed % 3), Duration.ofMillis(seed % 2 == 0 ? 90 : 180));
         mutation.accept(link);
-        shuffleLoads(link, 0.3);
+        shuffleLoads(link);
         link.simulation.advanceTime(Duration.ofSeconds(2));
         long faultsEndNanos = 0;
         for (int index = 0; index < FAULT_COUNT; index++) {
@@ -58,34 +58,31 @@ class BudgetSimulationTest {
             faultsEndNanos = Math.max(faultsEndNanos, link.simulation.getNanoTime() + duration.toNanos());
             link.simulation.schedule(duration, injectFault(link, duration));
             link.simulation.advanceTime(Duration.ofMillis(link.random.nextInt(2_500)));
-            shuffleLoads(link, 0.3);
+            shuffleLoads(link);
         }
         link.simulation.advanceTime(Duration.ofNanos(Math.max(0, faultsEndNanos - link.simulation.getNanoTime())));
-        // The queues of steady loads would drain at arbitrary times, and each handover of a share takes a round trip.
-        // LinkBudgetsTest covers handovers and steady loads.
-        shuffleLoads(link, 0);
-        link.simulation.advanceTime(Duration.ofSeconds(11));
+        shuffleLoads(link);
+        link.simulation.advanceTime(Duration.ofSeconds(8));
 
         List<WireRecorder> wires = List.of(link.inboundWire, link.outboundWire);
         for (WireRecorder wire : wires) {
             assertThat(wire.getPeakRate()).as(PEAK_DESCRIPTION).isLessThanOrEqualTo(BUDGET);
         }
         for (WireRecorder wire : wires) {
-            assertThat(wire.getRecentRate(Duration.ofSeconds(6)) / BUDGET)
+            assertThat(wire.getRecentRate(Duration.ofSeconds(3)) / BUDGET)
                     .as("utilization")
                     .isGreaterThanOrEqualTo(0.95);
         }
     }
 
     /** Makes each worker idle, steady or backlogged, with at least one backlog per direction. */
-    private static void shuffleLoads(SimulatedLink link, double steadyFraction) {
+    private static void shuffleLoads(SimulatedLink link) {
         for (WireRecorder wire : List.of(link.inboundWire, link.outboundWire)) {
             List<Worker> senders = link.workers.stream()
                     .filter(worker -> worker.site.wire.equals(wire) && !worker.process.isKilled())
                     .toList();
             for (Worker sender : senders) {
-                sender.data.setSteadyRate(
-                        link.random.nextInt(3) * steadyFraction * BUDGET / senders.size(), link.random);
+                sender.data.setSteadyRate(link.random.nextInt(3) * 0.3 * BUDGET / senders.size(), link.random);
             }
             for (int count = 1 + link.random.nextInt(2); count > 0 && !senders.isEmpty(); count--) {
                 selectElement(senders, link.random).data.startBacklog();

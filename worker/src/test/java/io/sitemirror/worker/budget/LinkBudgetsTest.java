@@ -37,7 +37,7 @@ class LinkBudgetsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.15, 0", "0.6, 15"})
+    @CsvSource({"0.15, 0", "0.6, 10"})
     void doesNotDelaySteadyTraffic(double steadyLoad, int maxDelayMillis) {
         startSteadyLoad(steadyLoad);
         link.workers.forEach(worker -> worker.data.pollMaxDelay());

@@ -33,6 +33,7 @@ final class SimulatedLoad implements PacedFlow {
         this.pacer = pacer;
         this.wire = wire;
         this.priority = priority;
+        pacer.addFlow(this);
     }
 
     void startBacklog() {
@@ -75,6 +76,11 @@ final class SimulatedLoad implements PacedFlow {
 
     @Override
     public long getSendableBytes() {
+        return queuedBytes;
+    }
+
+    @Override
+    public long getBacklogBytes() {
         return queuedBytes;
     }
 

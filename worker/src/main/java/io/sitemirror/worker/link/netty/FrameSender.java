@@ -25,6 +25,10 @@ final class FrameSender implements PacedFlow {
     private static final int UNPACED_WRITE_SIZE = 256 << 10;
     private static final int MIN_QUEUE_LIMIT = 32 << 10;
     private static final int MAX_QUEUE_LIMIT = 1 << 20;
+    private static final double RECENT_NANOS = 100e6;
+
+    /** A sender that fills its queue and reports no backlog is assumed to continue for 1.6 s, so its share grows. */
+    private static final int ASSUMED_BACKLOG_FACTOR = 16;
 
     /** A data connection with at most this many queued bytes has control priority, which suits flow-control credits. */
     private static final int SMALL_QUEUE_SIZE = 256;
@@ -39,6 +43,11 @@ final class FrameSender implements PacedFlow {
     private @Nullable Supplier<ByteBuf> pendingReceipt;
     private @Nullable String pendingCloseReason;
     private long queuedBytes;
+
+    /** The written bytes, each decayed by its age with the time constant {@link #RECENT_NANOS}. */
+    private double recentBytes;
+
+    private long lastWriteNanos = System.nanoTime();
     private boolean transmitting;
 
     FrameSender(Channel channel, Service service, NettyConnection connection, TrafficCounters.Counter counter) {
@@ -145,6 +154,15 @@ final class FrameSender implements PacedFlow {
     }
 
     @Override
+    public long getBacklogBytes() {
+        long reportedBytes = connection.getReportedBacklogBytes();
+        if (reportedBytes < 0 && queuedBytes >= MIN_QUEUE_LIMIT) {
+            return ASSUMED_BACKLOG_FACTOR * Math.max(MIN_QUEUE_LIMIT, (long) recentBytes) + queuedBytes;
+        }
+        return Math.max(0, reportedBytes) + queuedBytes + gate.getHeldBytes();
+    }
+
+    @Override
     public int transmit(int maxBytes) {
         transmitting = true;
         try {
@@ -205,15 +223,20 @@ final class FrameSender implements PacedFlow {
             writeBuffer(Frames.writeHeader(header, complete ? Frames.MESSAGE : Frames.FRAGMENT, size));
             writeBuffer(payload);
         }
-        long queueLimit = MAX_QUEUE_LIMIT;
+        long nowNanos = System.nanoTime();
+        recentBytes = recentBytes * Math.exp((lastWriteNanos - nowNanos) / RECENT_NANOS) + writtenBytes;
+        lastWriteNanos = nowNanos;
+        // A slow socket queues little, so that a message does not wait there while other sockets are free.
+        long queueLimit = Math.min((long) recentBytes, MAX_QUEUE_LIMIT);
         if (pacer == null) {
             window.skipBytes(writtenBytes);
         } else {
-            window.recordTransmission(writtenBytes, System.nanoTime());
+            window.recordTransmission(writtenBytes, nowNanos);
             // 20 ms at the leased rate leave the application time to produce its next message.
-            queueLimit = Math.max(MIN_QUEUE_LIMIT, Math.min(pacer.getRate() / 50, MAX_QUEUE_LIMIT));
+            queueLimit = Math.min(pacer.getRate() / 50, queueLimit);
         }
-        connection.onBytesWritten(previousQueuedBytes - queuedBytes, queueLimit);
+        connection.onBytesWritten(
+                previousQueuedBytes - queuedBytes, Math.max(MIN_QUEUE_LIMIT, queueLimit), window.getInFlightBytes());
     }
 
     private void writeBuffer(ByteBuf buffer) {

@@ -39,6 +39,8 @@ final class NettyConnection implements Connection {
     private final EventLoopScheduler eventLoop;
     private final String peerSite;
     private volatile long queueLimit = INITIAL_QUEUE_LIMIT;
+    private volatile long reportedBacklogBytes = -1;
+    private volatile long inFlightBytes;
     private volatile boolean closed;
     private @Nullable Executor executor;
     private @Nullable ConnectionHandler handler;
@@ -71,6 +73,16 @@ final class NettyConnection implements Connection {
     @Override
     public boolean isWritable() {
         return writable && !closed;
+    }
+
+    @Override
+    public void reportBacklog(long byteCount) {
+        reportedBacklogBytes = byteCount;
+    }
+
+    @Override
+    public long getInFlightBytes() {
+        return inFlightBytes;
     }
 
     @Override
@@ -112,7 +124,13 @@ final class NettyConnection implements Connection {
         return inboundBytes.get() > MAX_INBOUND_BYTES;
     }
 
-    void onBytesWritten(long byteCount, long newQueueLimit) {
+    /** Returns the last argument of {@link #reportBacklog}, or -1. */
+    long getReportedBacklogBytes() {
+        return reportedBacklogBytes;
+    }
+
+    void onBytesWritten(long byteCount, long newQueueLimit, long newInFlightBytes) {
+        inFlightBytes = newInFlightBytes;
         queueLimit = newQueueLimit;
         outboundBytes.addAndGet(-byteCount);
         notifyIfWritable();

@@ -9,6 +9,7 @@ package io.sitemirror.worker.link.pacing;
  */
 final class Allowance {
     private static final double BURST_SECONDS = 0.010;
+    private static final double SHORT_WAIT_SECONDS = 0.006;
     private static final double MAX_DEBT_SECONDS = 0.5;
 
     private final SlidingWindowCounter reserveUse;
@@ -60,8 +61,14 @@ final class Allowance {
         return minBucketSize + (long) (getRate() * BURST_SECONDS);
     }
 
-    long getAvailableBytes(Priority priority) {
-        return getBucketBytes() + getReserveBytes(priority);
+    /** Returns the limit for a flow with {@code waitingBytes}. Data saves the reserve for what would wait longest. */
+    long getAvailableBytes(Priority priority, long waitingBytes) {
+        long reserveBytes = getReserveBytes(priority);
+        if (priority == Priority.DATA) {
+            reserveBytes = Math.min(
+                    reserveBytes, Math.max(0, (long) (waitingBytes - tokens - getRate() * SHORT_WAIT_SECONDS)));
+        }
+        return getBucketBytes() + reserveBytes;
     }
 
     /** Takes {@code byteCount} from the bucket, then from the reserve, and the remainder as a debt. */
@@ -74,8 +81,8 @@ final class Allowance {
         consumedBytes += byteCount;
     }
 
-    boolean hasDebt() {
-        return tokens < 0;
+    long getDebtBytes() {
+        return Math.max(0, (long) -tokens);
     }
 
     boolean isDebtOverLimit() {

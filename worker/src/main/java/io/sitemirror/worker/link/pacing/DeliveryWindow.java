@@ -82,6 +82,10 @@ public final class DeliveryWindow {
         lastRetransmissionNanos = nowNanos;
     }
 
+    public long getInFlightBytes() {
+        return sentOffset - deliveredOffset;
+    }
+
     /** Returns how many more bytes may be sent now. */
     public long getAvailableBytes(long nowNanos) {
         long availableBytes = window - (sentOffset - deliveredOffset);

@@ -8,6 +8,9 @@ public interface PacedFlow {
     /** Returns the TCP payload in bytes that the flow could write now, or 0 if it has none or its socket is full. */
     long getSendableBytes();
 
+    /** Returns an estimate of all bytes that wait to be sent, including those that the application still holds. */
+    long getBacklogBytes();
+
     /** Writes up to {@code maxBytes} of TCP payload, and returns the size written. */
     int transmit(int maxBytes);
 

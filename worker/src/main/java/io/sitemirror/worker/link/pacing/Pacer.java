@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Pacer {
     /**
-     * Cumulative counters from which demand is estimated.
+     * The counters from which demand is estimated.
      *
      * @param unusedBytes leased bytes that expired unused
-     * @param throttleCount how often traffic had to wait or caused a debt
+     * @param backlogBytes the current backlog of all flows on the wire, plus the debt
      */
-    public record Usage(long usedBytes, long unusedBytes, long throttleCount) {}
+    public record Usage(long usedBytes, long unusedBytes, long backlogBytes) {}
 
     private static final int MIN_WRITE_SIZE = 256;
     private static final int MIN_QUANTUM = 11 * WireSize.PACKET_SIZE;
@@ -36,7 +36,7 @@ public final class Pacer {
     private final Allowance allowance;
     private Cancellable retryTimer = () -> {};
     private boolean transmitting;
-    private long throttleCount;
+
     private long lastSampleNanos;
     private long lastCompensationNanos;
     private long peakDelayedBytes;
@@ -67,9 +67,7 @@ public final class Pacer {
     /** Charges bytes that the kernel sent by itself, such as acknowledgements and retransmissions. */
     public void chargeBytes(long wireBytes) {
         getAllowance().consume(wireBytes, Priority.DATA);
-        if (allowance.hasDebt()) {
-            throttleCount++;
-        }
+
         sampleFlows();
     }
 
@@ -90,7 +88,11 @@ public final class Pacer {
     }
 
     public Usage getUsage() {
-        return new Usage(getAllowance().getConsumedBytes(), allowance.getOverflowBytes(), throttleCount);
+        long backlogBytes = getAllowance().getDebtBytes();
+        for (PacedFlow flow : flows) {
+            backlogBytes += WireSize.addHeaders(flow.getBacklogBytes());
+        }
+        return new Usage(allowance.getConsumedBytes(), allowance.getOverflowBytes(), backlogBytes);
     }
 
     void setReserve(long bytesPerSecond) {
@@ -133,15 +135,16 @@ public final class Pacer {
     /** Gives {@code flow} one turn, or schedules a retry and returns false. */
     private boolean serveFlow(PacedFlow flow) {
         Priority priority = flow.getPriority();
-        long availableBytes = getAllowance().getAvailableBytes(priority);
+        long payloadBytes = flow.getSendableBytes();
+        long sendableBytes = WireSize.addHeaders(payloadBytes);
+        long availableBytes = getAllowance().getAvailableBytes(priority, sendableBytes);
         long quantum = clamp(allowance.getRate() / 500, MIN_QUANTUM, MAX_QUANTUM);
         long bucketSize = allowance.getBucketSize();
         // Waiting for only a part of the bucket leaves the rest to absorb a late timer.
         long efficientSize = Math.min(bucketSize / 2, Math.max(WireSize.PACKET_SIZE, bucketSize / 5));
-        long requiredBytes =
-                Math.min(WireSize.addHeaders(flow.getSendableBytes()), clamp(efficientSize, MIN_WRITE_SIZE, quantum));
+        long requiredBytes = Math.min(sendableBytes, clamp(efficientSize, MIN_WRITE_SIZE, quantum));
         if (availableBytes < requiredBytes) {
-            throttleCount++;
+
             long waitNanos = (requiredBytes - availableBytes + 1) * 1_000_000_000 / Math.max(1, allowance.getRate());
             retryTimer = scheduler.schedule(
                     Duration.ofNanos(clamp(waitNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS)), this::serveFlows);
@@ -150,9 +153,7 @@ public final class Pacer {
         waitingFlows.remove(flow);
         waitingFlows.add(flow);
         int maxWireSize = (int) Math.min(availableBytes, quantum);
-        int maxBytes = WireSize.addHeaders(flow.getSendableBytes()) <= maxWireSize
-                ? (int) flow.getSendableBytes()
-                : WireSize.getMaxPayloadSize(maxWireSize);
+        int maxBytes = sendableBytes <= maxWireSize ? (int) payloadBytes : WireSize.getMaxPayloadSize(maxWireSize);
         long wireBytes = WireSize.addHeaders(flow.transmit(maxBytes));
         getAllowance().consume(wireBytes, priority);
         return true;

@@ -134,6 +134,11 @@ class CongestedPathTest {
         }
 
         @Override
+        public long getBacklogBytes() {
+            return Integer.MAX_VALUE;
+        }
+
+        @Override
         public int transmit(int maxBytes) {
             window.recordTransmission(maxBytes, simulation.getNanoTime());
             queue.add(new Segment(this, maxBytes, simulation.getNanoTime()));
