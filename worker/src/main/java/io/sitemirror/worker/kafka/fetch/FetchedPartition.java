@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -116,8 +117,11 @@ final class FetchedPartition {
             // A copy, so that a batch that waits in a queue retains its own size and not the whole response.
             byte[] bytes = new byte[batch.sizeInBytes()];
             batch.writeTo(ByteBuffer.wrap(bytes));
+            boolean zstd =
+                    batch.magic() == RecordBatch.MAGIC_VALUE_V2 && batch.compressionType() == CompressionType.ZSTD;
             records = () -> new BatchIterator(
-                    MemoryRecords.readableRecords(ByteBuffer.wrap(bytes))
+                    MemoryRecords.readableRecords(
+                                    ByteBuffer.wrap(zstd ? BatchDecompressor.decompressIfSmall(bytes) : bytes))
                             .firstBatch()
                             .streamingIterator(buffers, MAX_RECORD_SIZE),
                     firstOffset);

@@ -1,0 +1,51 @@
+package io.sitemirror.worker.kafka.fetch;
+
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+
+/**
+ * Decompresses small zstd batches with state that one thread reuses. Kafka's iterator allocates that state per batch,
+ * which costs more than decompressing a one-record batch; see {@code journal/frame-format.md}.
+ */
+final class BatchDecompressor {
+    private static final ThreadLocal<BatchDecompressor> INSTANCE = ThreadLocal.withInitial(BatchDecompressor::new);
+    private static final int HEADER_SIZE = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    private static final int MAX_COMPRESSED_SIZE = 16 << 10;
+    private static final int MAX_DECOMPRESSED_SIZE = 256 << 10;
+
+    /** The low byte of the attributes, which follow the checksum. */
+    private static final int CODEC_INDEX = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES + 1;
+
+    private static final int CODEC_MASK = 0x07;
+
+    private final ZstdDecompressCtx zstd = new ZstdDecompressCtx();
+    private final byte[] output = new byte[MAX_DECOMPRESSED_SIZE];
+
+    private BatchDecompressor() {}
+
+    /**
+     * Returns the uncompressed form of {@code batch}, without updating its checksum. A large or malformed batch is
+     * returned unchanged, so that Kafka's iterator decodes it incrementally or reports the error.
+     */
+    static byte[] decompressIfSmall(byte[] batch) {
+        return batch.length > MAX_COMPRESSED_SIZE ? batch : INSTANCE.get().decompressBatch(batch);
+    }
+
+    private byte[] decompressBatch(byte[] batch) {
+        int size;
+        try {
+            size = zstd.decompressByteArray(
+                    output, HEADER_SIZE, output.length - HEADER_SIZE, batch, HEADER_SIZE, batch.length - HEADER_SIZE);
+        } catch (ZstdException e) {
+            return batch;
+        }
+        System.arraycopy(batch, 0, output, 0, HEADER_SIZE);
+        output[CODEC_INDEX] = (byte) (output[CODEC_INDEX] & ~CODEC_MASK);
+        ByteBuffer.wrap(output).putInt(Records.SIZE_OFFSET, HEADER_SIZE + size - Records.LOG_OVERHEAD);
+        return Arrays.copyOf(output, HEADER_SIZE + size);
+    }
+}
