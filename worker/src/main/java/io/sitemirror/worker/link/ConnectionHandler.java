@@ -5,6 +5,9 @@ import java.io.IOException;
 
 /** Receives the events of one connection. */
 public interface ConnectionHandler {
+    /** Called periodically during a handshake that the peer has answered or that waits for this worker's budget. */
+    default void onHandshakePending() {}
+
     /** Both ends are authenticated. */
     default void onOpen() {}
 

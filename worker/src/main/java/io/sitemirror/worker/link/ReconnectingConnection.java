@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Attempts overlap, because one that began during an outage waits for TCP's exponential back-off. The first to open
  * becomes the session, so a server may accept connections that close without a message. The oldest attempt runs until
- * the transport's timeout, so that a slow handshake completes too.
+ * the transport's timeout, so that a slow handshake completes too. No attempt starts while another one is known to wait for
+ * the budget or for a reachable peer, because the attempts would share the bandwidth and none would complete.
  */
 public final class ReconnectingConnection implements Connection {
     private static final Duration ATTEMPT_INTERVAL = Duration.ofMillis(250);
@@ -124,6 +125,13 @@ public final class ReconnectingConnection implements Connection {
 
     private final class Attempt implements ConnectionHandler {
         private final Connection connection = dialer.apply(this);
+
+        @Override
+        public void onHandshakePending() {
+            attemptTimer.cancel();
+            attemptTimer =
+                    scheduler.schedule(ATTEMPT_INTERVAL.multipliedBy(2), ReconnectingConnection.this::startAttempt);
+        }
 
         @Override
         public void onOpen() {

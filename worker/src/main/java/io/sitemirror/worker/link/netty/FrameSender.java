@@ -50,6 +50,9 @@ final class FrameSender implements PacedFlow {
     private long lastWriteNanos = System.nanoTime();
     private boolean transmitting;
 
+    /** False during the handshake, which has the priority of its lane. */
+    private boolean messageQueued;
+
     FrameSender(Channel channel, Service service, NettyConnection connection, TrafficCounters.Counter counter) {
         this.channel = channel;
         this.service = service;
@@ -74,6 +77,7 @@ final class FrameSender implements PacedFlow {
     }
 
     void sendMessage(ByteBuf message) {
+        messageQueued = true;
         messages.add(message);
         queuedBytes += Frames.HEADER_SIZE + message.readableBytes();
         requestTransmission();
@@ -129,10 +133,13 @@ final class FrameSender implements PacedFlow {
         if (service == Service.BUDGET) {
             return Priority.LEASE;
         }
-        if (pendingReceipt != null) {
+        // A new leader grants leases only once it knows the assignments of the other sites.
+        if (pendingReceipt != null || service == Service.DIRECTORY) {
             return Priority.RECEIPT;
         }
-        return service.getLane() == Lane.CONTROL || queuedBytes <= SMALL_QUEUE_SIZE ? Priority.CONTROL : Priority.DATA;
+        return service.getLane() == Lane.CONTROL || (messageQueued && queuedBytes <= SMALL_QUEUE_SIZE)
+                ? Priority.CONTROL
+                : Priority.DATA;
     }
 
     @Override

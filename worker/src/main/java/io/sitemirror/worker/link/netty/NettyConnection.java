@@ -103,6 +103,10 @@ final class NettyConnection implements Connection {
         dispatchEvent(() -> handler = factory.apply(this));
     }
 
+    void onHandshakePending() {
+        dispatchEvent(() -> getHandler().onHandshakePending());
+    }
+
     void onOpen() {
         dispatchEvent(() -> getHandler().onOpen());
     }

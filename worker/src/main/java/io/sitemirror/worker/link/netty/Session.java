@@ -194,6 +194,8 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
             receiver.sendReceipt();
         } else if (state == State.OPEN) {
             receiver.scheduleReceiptIfDue();
+        } else if (client && (peerPreamble != null || sender.getGate().getHeldBytes() > 0)) {
+            connection.onHandshakePending();
         }
     }
 

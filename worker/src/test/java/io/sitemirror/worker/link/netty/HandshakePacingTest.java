@@ -1,0 +1,70 @@
+package io.sitemirror.worker.link.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.buffer.ByteBuf;
+import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.ReconnectingConnection;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+/** A worker without a lease opens all its connections at once, as it does after a start or an outage. */
+class HandshakePacingTest extends TransportFixture {
+    private static final String CONFIG = TLS + "links: {uplink: {site: harbor, peers: [north, east], budget: 4Mbit}}\n";
+
+    private record OpenRecorder(Service service, List<Service> openedServices) implements ConnectionHandler {
+        @Override
+        public void onOpen() {
+            openedServices.add(service);
+        }
+
+        @Override
+        public void onMessage(ByteBuf message) {}
+
+        @Override
+        public void onClose(Throwable cause) {}
+    }
+
+    @Test
+    void opensControlConnectionsBeforeDataConnectionsWithinTheReserve() throws IOException {
+        Node north = startNode("north", CONFIG);
+        Node harbor = startNode("harbor", CONFIG);
+        for (Node node : List.of(north, harbor)) {
+            node.transport()
+                    .getPacers()
+                    .getScheduler()
+                    .execute(() -> node.transport().getPacers().setWorkerCount(3));
+        }
+        List<Service> controlServices =
+                List.of(Service.CHECKPOINTS, Service.CHECKPOINTS, Service.CHECKPOINTS, Service.DIRECTORY);
+        for (Service service : List.of(Service.CHECKPOINTS, Service.DIRECTORY)) {
+            harbor.transport().listen(service, executor, connection -> new OpenRecorder(service, new ArrayList<>()));
+        }
+        List<Service> services = new ArrayList<>(Collections.nCopies(12, Service.RECORDS));
+        services.addAll(controlServices);
+        List<Service> openedServices = new CopyOnWriteArrayList<>();
+        Scheduler scheduler = north.transport().getPacers().getScheduler();
+
+        scheduler.execute(() -> services.forEach(service -> new ReconnectingConnection(
+                north.transport(),
+                scheduler,
+                "harbor",
+                harbor::getAddress,
+                service,
+                new OpenRecorder(service, openedServices))));
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(openedServices)
+                        .filteredOn(service -> service != Service.RECORDS)
+                        .containsExactlyInAnyOrderElementsOf(controlServices));
+        assertThat(openedServices.lastIndexOf(Service.CHECKPOINTS)).isLessThan(services.size() - 1);
+        assertThat(openedServices.indexOf(Service.DIRECTORY)).isLessThan(services.size() / 2);
+    }
+}
