@@ -36,7 +36,11 @@ final class BatchingSyncRecorder implements SyncRecorder {
 
     @Override
     public Cancellable open(
-            TopicIdPartition partition, long fenceOffset, int fenceLeaderEpoch, Consumer<PartitionRecorder> onOpen) {
+            TopicIdPartition partition,
+            long fenceOffset,
+            int fenceLeaderEpoch,
+            long copiedEndOffset,
+            Consumer<PartitionRecorder> onOpen) {
         CopyId copy = CopyId.of(partition);
         MapRecovery recovery = new MapRecovery(
                 new PartitionReader(scheduler, reader, partition, problems),
@@ -48,6 +52,7 @@ final class BatchingSyncRecorder implements SyncRecorder {
                     opened.writeSnapshot();
                     onOpen.accept(opened);
                 });
+        recovery.ignoreHeadersFrom(copiedEndOffset);
         store.runWhenCaughtUp(scheduler, () -> recovery.start(store.getIndex().getMap(copy)));
         return recovery;
     }
@@ -66,6 +71,7 @@ final class BatchingSyncRecorder implements SyncRecorder {
         private final int fenceLeaderEpoch;
         private final long fenceOffset;
         private final OffsetMapBuilder builder;
+        private final long storedEndOffset;
         private long sequence;
         private long reportedEndOffset;
         private boolean progressPending;
@@ -76,12 +82,18 @@ final class BatchingSyncRecorder implements SyncRecorder {
             this.fenceLeaderEpoch = fenceLeaderEpoch;
             this.fenceOffset = fenceOffset;
             this.builder = builder;
+            this.storedEndOffset = store.getIndex().getMap(copy).progress().copyEndOffset();
             this.reportedEndOffset = fenceOffset;
         }
 
         @Override
         public @Nullable OriginPosition getResumePosition() {
             return builder.getOriginEnd();
+        }
+
+        @Override
+        public long getStoredEndOffset() {
+            return storedEndOffset;
         }
 
         @Override

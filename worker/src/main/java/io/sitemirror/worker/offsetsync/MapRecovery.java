@@ -28,6 +28,7 @@ final class MapRecovery implements Cancellable {
     private final int leaderEpoch;
     private final long maxEndOffset;
     private final Consumer<OffsetMapBuilder> onRecovered;
+    private long copiedEndOffset = Long.MAX_VALUE;
     private boolean cancelled;
 
     /** Recovers the map up to {@code maxEndOffset} or the end of {@code leaderEpoch}, whichever is lower. */
@@ -42,6 +43,10 @@ final class MapRecovery implements Cancellable {
         this.leaderEpoch = leaderEpoch;
         this.maxEndOffset = maxEndOffset;
         this.onRecovered = onRecovered;
+    }
+
+    void ignoreHeadersFrom(long offset) {
+        copiedEndOffset = offset;
     }
 
     void start(OffsetMap storedMap) {
@@ -158,7 +163,7 @@ final class MapRecovery implements Cancellable {
             reader.scanHeaders(startOffset, endOffset, leaderEpoch, new PartitionReader.HeaderListener() {
                 @Override
                 public boolean onHeader(long copyOffset, OriginHeader header) {
-                    return headerHandler.test(copyOffset, header);
+                    return copyOffset >= copiedEndOffset || headerHandler.test(copyOffset, header);
                 }
 
                 @Override

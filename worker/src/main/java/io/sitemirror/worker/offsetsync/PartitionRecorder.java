@@ -13,6 +13,9 @@ public interface PartitionRecorder {
     @Nullable
     OriginPosition getResumePosition();
 
+    /** Returns the copy offset at which the stored syncs ended when this recorder was opened. */
+    long getStoredEndOffset();
+
     /**
      * Records that the stream starts or restarts at {@code position}: the first start, a point of divergence, or the
      * start of a new incarnation of the origin topic.

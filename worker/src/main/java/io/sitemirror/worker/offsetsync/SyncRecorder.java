@@ -13,7 +13,12 @@ public interface SyncRecorder {
      * @param partition the copy, with its local topic ID
      * @param fenceOffset offset of the caller's fence marker
      * @param fenceLeaderEpoch partition leader epoch of that marker's batch
+     * @param copiedEndOffset origin headers from this offset on are not those of copied records
      */
     Cancellable open(
-            TopicIdPartition partition, long fenceOffset, int fenceLeaderEpoch, Consumer<PartitionRecorder> onOpen);
+            TopicIdPartition partition,
+            long fenceOffset,
+            int fenceLeaderEpoch,
+            long copiedEndOffset,
+            Consumer<PartitionRecorder> onOpen);
 }

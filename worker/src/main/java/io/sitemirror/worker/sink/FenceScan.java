@@ -6,7 +6,9 @@ import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 
@@ -16,7 +18,7 @@ import org.apache.kafka.common.IsolationLevel;
  * <ol>
  *   <li>Ask the leader for the log end. A marker for a log that it has not created yet can stall the coordinator.
  *   <li>Commit a marker of the primary ID.
- *   <li>Read from the last copied batch up to that marker, in growing windows.
+ *   <li>Read from the predecessor of the last copied batch up to that marker, in growing windows.
  *   <li>Commit and read a marker of each backfill ID that is still at epoch 0 in that range. If a part of the range is gone, do that for the backfill IDs of the most recent epochs.
  * </ol>
  *
@@ -36,10 +38,11 @@ final class FenceScan extends LogScan {
      *
      * @param end the position after the last fence marker, where no earlier generation can append
      * @param writers the writers of the fence markers
+     * @param deletedEndOffset the log start if retention has deleted entries that a sink may have written, otherwise 0
      */
-    record Result(LogPosition end, List<MarkerWriter> writers, LogTail tail) {}
+    record Result(LogPosition end, List<MarkerWriter> writers, LogTail tail, long deletedEndOffset) {}
 
-    private final List<MarkerWriter> writers = new ArrayList<>();
+    private final Set<MarkerWriter> writers = new LinkedHashSet<>();
     private final MarkerWriter primaryWriter;
     private final long misplacedOffset;
     private final Consumer<Result> onFenced;
@@ -47,6 +50,8 @@ final class FenceScan extends LogScan {
     private LogPosition fenceEnd = LogPosition.ofOffset(0);
     private long window = INITIAL_WINDOW;
     private long startOffset;
+    private long firstBatchOffset;
+    private boolean backfillIdsFenced;
 
     /** The end of the adopted prefix, whose records are neither read nor reported as foreign. */
     private long minStartOffset;
@@ -56,7 +61,7 @@ final class FenceScan extends LogScan {
         this.minStartOffset = minStartOffset;
         this.misplacedOffset = misplacedOffset;
         this.onFenced = onFenced;
-        tail = new LogTail(0, misplacedOffset);
+        tail = new LogTail(0, true, -1, misplacedOffset);
         primaryWriter = scope.generation().getPrimaryWriter();
         writers.add(primaryWriter);
         findLogEnd();
@@ -74,6 +79,7 @@ final class FenceScan extends LogScan {
 
     @Override
     void onBatch(LogBatch batch) {
+        firstBatchOffset = Math.min(firstBatchOffset, batch.baseOffset());
         tail.addBatch(batch);
         // The marker that fences a backfill ID can be a delayed one of an earlier generation.
         if (batch.isMarker()) {
@@ -83,15 +89,25 @@ final class FenceScan extends LogScan {
 
     @Override
     void onLogEnd(LogChunk chunk) {
-        if (writers.size() > 1) {
-            finishScan();
-        } else if (tail.getCopiedEndOffset() == 0 && startOffset > Math.max(minStartOffset, chunk.logStartOffset())) {
+        boolean hasEarlierEntries = startOffset > Math.max(minStartOffset, chunk.logStartOffset());
+        if (hasEarlierEntries
+                && (tail.isPredecessorUnread() || (backfillIdsFenced && tail.getCopiedEndOffset() == 0))) {
             window *= WINDOW_GROWTH_FACTOR;
-            readWindowBefore(startOffset);
-        } else {
+            readWindowBefore(firstBatchOffset);
+        } else if (!backfillIdsFenced) {
+            backfillIdsFenced = true;
             setRead(() -> {});
             tail.removeUnfencedProducer(primaryWriter.getIdentity().producerId());
-            selectBackfillWriters(1, chunk.nextPosition());
+            selectBackfillWriters(1, new ArrayList<>(), chunk);
+        } else if (!tail.hasTrailingMarker(primaryWriter.getIdentity())) {
+            // A backfill batch arrived after the marker, which must be the predecessor of this generation's first
+            // batch.
+            requestMarker(primaryWriter);
+            openCursor(chunk.nextPosition());
+        } else {
+            cancel();
+            long deletedEndOffset = chunk.logStartOffset() > minStartOffset ? chunk.logStartOffset() : 0;
+            onFenced.accept(new Result(fenceEnd, List.copyOf(writers), tail, deletedEndOffset));
         }
     }
 
@@ -111,19 +127,25 @@ final class FenceScan extends LogScan {
             // The copy lost adopted records. Treating the remainder as foreign blocks it instead of leaving a gap.
             minStartOffset = 0;
         }
-        long windowEnd = misplacedOffset < 0 ? endOffset : Math.min(endOffset, misplacedOffset);
-        setRead(primaryWriter.requestMarker(scope.appender(), () -> readWindowBefore(windowEnd), scope.onError()));
+
+        setRead(primaryWriter.requestMarker(scope.appender(), () -> readWindowBefore(endOffset), scope.onError()));
     }
 
     private void readWindowBefore(long offset) {
         startOffset = Math.max(minStartOffset, offset - window);
-        tail = new LogTail(startOffset, misplacedOffset);
+        firstBatchOffset = startOffset;
+        backfillIdsFenced = false;
+        tail = new LogTail(
+                startOffset,
+                startOffset == minStartOffset,
+                primaryWriter.getIdentity().producerId(),
+                misplacedOffset);
         expectMarker(primaryWriter);
         openCursor(LogPosition.ofOffset(startOffset));
     }
 
     /** Learns the producer IDs of earlier backfill IDs, newest first, until the tail has no unknown one. */
-    private void selectBackfillWriters(int epochDistance, LogPosition readPosition) {
+    private void selectBackfillWriters(int epochDistance, List<MarkerWriter> selected, LogChunk lastChunk) {
         if (isCancelled()) {
             return;
         }
@@ -137,20 +159,17 @@ final class FenceScan extends LogScan {
                 ProducerIdentity identity = writer.getIdentity();
                 // Obtaining epoch 0 here means that no generation has it.
                 if (tail.removeUnfencedProducer(identity.producerId()) || (mayBeDeleted && identity.epoch() > 0)) {
-                    writers.add(writer);
+                    if (writers.add(writer)) {
+                        selected.add(writer);
+                    }
                 }
-                selectBackfillWriters(epochDistance + 1, readPosition);
+                selectBackfillWriters(epochDistance + 1, selected, lastChunk);
             });
-        } else if (writers.size() > 1) {
-            writers.subList(1, writers.size()).forEach(this::requestMarker);
-            openCursor(readPosition);
+        } else if (selected.isEmpty()) {
+            onLogEnd(lastChunk);
         } else {
-            finishScan();
+            selected.forEach(this::requestMarker);
+            openCursor(lastChunk.nextPosition());
         }
-    }
-
-    private void finishScan() {
-        cancel();
-        onFenced.accept(new Result(fenceEnd, writers, tail));
     }
 }

@@ -1,78 +1,113 @@
 package io.sitemirror.worker.sink;
 
 import io.sitemirror.client.OriginHeader;
-import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A summary of a copy from its last copied batch on, built by adding batches in log order. */
+/**
+ * A summary of a copy from its last copied batch on, built by adding batches in log order.
+ *
+ * <p>An origin header does not make a batch a copied one: an application can forward the header, and a log that lost its tail can accept a batch after a gap. A copied batch follows, with no other copied batch in between, a marker or a copied batch of the same producer ID and epoch. Where retention or compaction has removed that predecessor, any marker of the producer ID suffices, because no stock producer writes both markers and non-transactional batches.
+ */
 final class LogTail {
+    private record Producer(long id, short epoch) {}
+
     private final Set<Long> unfencedProducerIds = new HashSet<>();
+    private final Set<Long> markerProducerIds = new HashSet<>();
+    private final Set<Producer> markersAfterLastBatch = new HashSet<>();
+    /** By producer ID, the last offset of the batches that have origin headers but no valid predecessor. */
+    private final Map<Long, Long> unexpectedOffsets = new HashMap<>();
+
+    private final boolean startsCopy;
     private final long misplacedOffset;
-    private @Nullable OriginPosition positionBeforeMisplacedBatch;
+    private @Nullable Producer lastProducer;
+    private @Nullable OriginHeader lastHeader;
     private long nextOffset;
-    private long copiedEndOffset;
+    private long lastBatchEndOffset;
+    /** The end of the last batch whose producer ID had a marker when a later batch was added. */
+    private long identifiedEndOffset;
+
     private long foreignOffset = -1;
+    private boolean entriesRemoved;
+    private boolean predecessorUnread = true;
     private boolean complete;
 
     /**
      * Starts a summary at {@code startOffset}.
      *
-     * @param misplacedOffset batches from this offset on do not count as copied; -1 for no limit
+     * @param startsCopy whether no sink has written below {@code startOffset}
+     * @param misplacedOffset base offset of a batch that is known to follow a gap, or -1
      */
-    LogTail(long startOffset, long misplacedOffset) {
+    LogTail(long startOffset, boolean startsCopy, long primaryProducerId, long misplacedOffset) {
+        this.startsCopy = startsCopy;
         this.misplacedOffset = misplacedOffset;
         nextOffset = startOffset;
         complete = startOffset == 0;
+        markerProducerIds.add(primaryProducerId);
     }
 
     void addBatch(LogBatch batch) {
         complete &= batch.baseOffset() <= nextOffset;
+        entriesRemoved |= batch.baseOffset() > nextOffset;
         nextOffset = batch.lastOffset() + 1;
         if (batch.isMarker()) {
+            markerProducerIds.add(batch.producerId());
+            markersAfterLastBatch.add(new Producer(batch.producerId(), batch.producerEpoch()));
             addProducer(batch);
             return;
         }
         try (RecordIterator records = batch.openValidRecords()) {
             LogRecord record = records.readNext();
+            OriginHeader header = record == null ? null : findHeader(record);
             if (record == null) {
+                entriesRemoved = true;
                 addProducer(batch);
-            } else if (batch.kind() == LogBatch.Kind.TRANSACTIONAL
-                    || batch.producerId() < 0
-                    || findNextPosition(record) == null) {
+            } else if (batch.kind() == LogBatch.Kind.TRANSACTIONAL || batch.producerId() < 0 || header == null) {
                 foreignOffset = batch.lastOffset();
             } else {
-                if (misplacedOffset < 0 || batch.baseOffset() < misplacedOffset) {
-                    unfencedProducerIds.clear();
-                    copiedEndOffset = nextOffset;
-                    foreignOffset = -1;
-                    complete = true;
-                    for (; misplacedOffset >= 0 && record != null; record = records.readNext()) {
-                        positionBeforeMisplacedBatch = findNextPosition(record);
+                if (tryAddCopiedBatch(batch, header)) {
+                    for (; record != null; record = records.readNext()) {
+                        lastHeader = findHeader(record);
                     }
+                } else {
+                    unexpectedOffsets.put(batch.producerId(), batch.lastOffset());
                 }
                 addProducer(batch);
             }
         }
     }
 
+    /** Returns whether the last copied batch, or the entry that validates it, may lie before the start offset. */
+    boolean isPredecessorUnread() {
+        return predecessorUnread;
+    }
+
+    /** Returns whether a marker of {@code producer} follows the last copied batch. */
+    boolean hasTrailingMarker(ProducerIdentity producer) {
+        return markersAfterLastBatch.contains(new Producer(producer.producerId(), producer.epoch()));
+    }
+
     /** Returns the offset after the last copied batch, or 0 if there is none. */
     long getCopiedEndOffset() {
-        return copiedEndOffset;
+        return isLastProducerIdentified() ? lastBatchEndOffset : identifiedEndOffset;
     }
 
     /** Returns the offset of the last record that another application wrote, or -1. */
     long getForeignOffset() {
-        return foreignOffset;
+        long offset = Math.max(foreignOffset, findUnexpectedOffset(false));
+        return isLastProducerIdentified() ? offset : Math.max(offset, lastBatchEndOffset - 1);
     }
 
-    @Nullable
-    OriginPosition getPositionBeforeMisplacedBatch() {
-        return positionBeforeMisplacedBatch;
+    /** Returns the last offset of a sink's batch that does not continue the copy, or -1. */
+    long getMisplacedOffset() {
+        return findUnexpectedOffset(true);
     }
 
     /** Returns whether retention and compaction have removed nothing from the last copied batch on. */
@@ -97,9 +132,49 @@ final class LogTail {
         }
     }
 
-    private static @Nullable OriginPosition findNextPosition(LogRecord record) {
-        return OriginHeader.find(record.headers())
-                .map(OriginHeader::getNextPosition)
-                .orElse(null);
+    private boolean tryAddCopiedBatch(LogBatch batch, OriginHeader firstHeader) {
+        Producer producer = new Producer(batch.producerId(), batch.producerEpoch());
+        boolean valid = markersAfterLastBatch.contains(producer)
+                || producer.equals(lastProducer)
+                || (markerProducerIds.contains(producer.id()) && isNextOriginRecord(firstHeader));
+        boolean predecessorKnown = !entriesRemoved && (startsCopy || isLastProducerIdentified());
+        if (batch.baseOffset() == misplacedOffset || (!valid && predecessorKnown)) {
+            return false;
+        }
+        identifiedEndOffset = getCopiedEndOffset();
+        predecessorUnread = !valid && !entriesRemoved;
+        lastProducer = producer;
+        lastBatchEndOffset = nextOffset;
+        foreignOffset = -1;
+        entriesRemoved = false;
+        complete = true;
+        markersAfterLastBatch.clear();
+        unexpectedOffsets.clear();
+        if (isLastProducerIdentified()) {
+            unfencedProducerIds.clear();
+        }
+        return true;
+    }
+
+    private boolean isNextOriginRecord(OriginHeader header) {
+        return lastHeader == null
+                ? startsCopy && header.offset() == 0
+                : header.topicId().equals(lastHeader.topicId()) && header.offset() == lastHeader.offset() + 1;
+    }
+
+    private boolean isLastProducerIdentified() {
+        return lastProducer != null && markerProducerIds.contains(lastProducer.id());
+    }
+
+    private long findUnexpectedOffset(boolean writtenBySink) {
+        return unexpectedOffsets.entrySet().stream()
+                .filter(entry -> markerProducerIds.contains(entry.getKey()) == writtenBySink)
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(-1);
+    }
+
+    private static @Nullable OriginHeader findHeader(LogRecord record) {
+        return OriginHeader.find(record.headers()).orElse(null);
     }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -175,6 +176,8 @@ final class PartitionProblems {
             return "In this site's cluster, grant the worker Read and Write on the topic, and Write on transactional IDs with the prefix __sitemirror.";
         } else if (cause instanceof KafkaStorageException) {
             return "Free or replace the disk of the partition's leader.";
+        } else if (cause instanceof ConcurrentTransactionsException) {
+            return "Restore min.insync.replicas of the partitions that `kafka-transactions.sh describe` lists for this transactional ID.";
         } else if (cause instanceof RetriableException) {
             return "Restore the brokers that host the partition and its transaction coordinator.";
         }

@@ -3,7 +3,6 @@ package io.sitemirror.worker.sink;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
@@ -254,33 +253,40 @@ final class PartitionWriter implements FencedLog.Listener {
         problems.addForeignRecord(fence.tail().getForeignOffset());
         LogPosition end = fence.end();
         if (end.offset() <= acknowledgedEndOffset) {
-            problems.reportCopyTruncated(
-                    misplacedOffset >= 0 ? misplacedOffset : fence.tail().getCopiedEndOffset(), acknowledgedEndOffset);
+            problems.reportCopyTruncated(fence.tail().getCopiedEndOffset(), acknowledgedEndOffset);
             acknowledgedEndOffset = 0;
         }
         fenceLeaderEpoch = Math.max(fenceLeaderEpoch, end.leaderEpoch());
-        operation = context.syncs().open(partition, end.offset() - 1, end.leaderEpoch(), recorder -> {
-            session = new Session(new FencedLog(scope, fence, fenceStartNanos, problems, this), recorder);
-            OriginPosition position = misplacedOffset < 0
-                    ? recorder.getResumePosition()
-                    : rewindBeforeMisplacedBatch(fence.tail(), recorder);
-            // At an unchanged position, the record that failed is still the next one.
-            if (queue.seekTo(position)) {
-                backoffMs = 0;
-            }
-            onIdle(end.offset(), end.leaderEpoch());
-        });
+        operation = context.syncs()
+                .open(
+                        partition,
+                        end.offset() - 1,
+                        end.leaderEpoch(),
+                        fence.tail().getCopiedEndOffset(),
+                        recorder -> {
+                            session =
+                                    new Session(new FencedLog(scope, fence, fenceStartNanos, problems, this), recorder);
+                            misplacedOffset = -1;
+                            reportDuplicates(fence, recorder);
+                            // At an unchanged position, the record that failed is still the next one.
+                            if (queue.seekTo(recorder.getResumePosition())) {
+                                backoffMs = 0;
+                            }
+                            onIdle(end.offset(), end.leaderEpoch());
+                        });
     }
 
-    private @Nullable OriginPosition rewindBeforeMisplacedBatch(LogTail tail, PartitionRecorder recorder) {
-        problems.reportDuplicates("The copy lost records and its producer state, and accepted a later batch at offset "
-                + misplacedOffset + ". The lost records and that batch follow again.");
-        misplacedOffset = -1;
-        OriginPosition position = tail.getPositionBeforeMisplacedBatch();
-        if (position != null) {
-            recorder.recordStart(position);
+    private void reportDuplicates(FenceScan.Result fence, PartitionRecorder recorder) {
+        LogTail tail = fence.tail();
+        if (tail.getMisplacedOffset() >= 0) {
+            problems.reportDuplicates(
+                    "The copy lost its producer state and accepted a batch out of order, which ends at offset "
+                            + tail.getMisplacedOffset() + ". Copying resumes from the records before that batch.");
+        } else if (tail.getCopiedEndOffset() == 0 && fence.deletedEndOffset() > recorder.getStoredEndOffset()) {
+            problems.reportDuplicates(
+                    "Offsets %d to %d were deleted before they were in the offset syncs. Any records among them are copied again."
+                            .formatted(recorder.getStoredEndOffset(), fence.deletedEndOffset() - 1));
         }
-        return position;
     }
 
     private void continueIfIdle() {

@@ -8,10 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -102,6 +108,9 @@ public final class InternalTopics implements AutoCloseable {
                     createTopic(name, partitionCount, extraConfigs);
                 }
                 TopicDescription description = TopicAdmin.getResult(TopicAdmin.describeTopic(admin, name));
+                if (!missing && name.startsWith(PREFIX)) {
+                    correctAutoCreatedTopic(description, partitionCount, extraConfigs);
+                }
                 problems.clear(PROBLEM_KIND, name);
                 result.complete(description);
                 return;
@@ -111,13 +120,46 @@ public final class InternalTopics implements AutoCloseable {
                     problems.report(
                             PROBLEM_KIND,
                             name,
-                            "Cannot create or describe the topic: " + e,
+                            "Cannot create, describe or configure the topic: " + e,
                             "Start at least replication.factor brokers, and grant Create and Describe on the topic"
                                     + " prefix " + PREFIX + " and Describe on __consumer_offsets.");
                 }
             }
             Thread.sleep(backoffMs);
         }
+    }
+
+    /** Any client's metadata request can make a broker recreate a deleted topic, whose records would then expire. */
+    private void correctAutoCreatedTopic(TopicDescription topic, int partitionCount, Map<String, String> extraConfigs) {
+        Map<String, String> configs = new HashMap<>(DEFAULT_CONFIGS);
+        configs.putAll(extraConfigs);
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+        Config current;
+        try {
+            current = TopicAdmin.getResult(
+                            admin.describeConfigs(List.of(resource)).all())
+                    .values()
+                    .iterator()
+                    .next();
+        } catch (AuthorizationException e) {
+            // DescribeConfigs on internal topics is optional.
+            return;
+        }
+        if (current.get(TopicConfig.CLEANUP_POLICY_CONFIG)
+                .value()
+                .equals(configs.get(TopicConfig.CLEANUP_POLICY_CONFIG))) {
+            return;
+        }
+        if (topic.partitions().size() < partitionCount) {
+            TopicAdmin.getResult(admin.createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)))
+                    .all());
+        }
+        List<AlterConfigOp> changes = configs.entrySet().stream()
+                .map(entry ->
+                        new AlterConfigOp(new ConfigEntry(entry.getKey(), entry.getValue()), AlterConfigOp.OpType.SET))
+                .toList();
+        TopicAdmin.getResult(
+                admin.incrementalAlterConfigs(Map.of(resource, changes)).all());
     }
 
     private void createTopic(String name, int partitionCount, Map<String, String> extraConfigs) {

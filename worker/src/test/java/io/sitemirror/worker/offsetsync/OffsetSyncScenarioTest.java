@@ -181,6 +181,18 @@ class OffsetSyncScenarioTest {
     }
 
     @Test
+    void ignoresHeadersAfterTheLastCopiedBatch() {
+        sink.process.kill();
+        copyRecords(500, 502);
+        site.copiedEndOffset = 11;
+        takeOver();
+
+        assertThat(recorder.getStoredEndOffset()).isEqualTo(11);
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(110));
+        assertThat(toOrigin(12, -1)).isEqualTo(createPosition(110));
+    }
+
+    @Test
     void reportsAndIgnoresAnInvalidRecord() {
         sink.append(SyncTopic.SNAPSHOT_PARTITION, new byte[] {9}, new byte[] {9}, error -> {});
 

@@ -74,7 +74,12 @@ class OffsetSyncsIT {
         appendRecords(partition);
         CompletableFuture<OriginPosition> resumePosition = new CompletableFuture<>();
         eventLoop.execute(() -> syncs.createRecorder(eventLoop, reader)
-                .open(copy, RECORD_COUNT - 1, 0, recorder -> resumePosition.complete(recorder.getResumePosition())));
+                .open(
+                        copy,
+                        RECORD_COUNT - 1,
+                        0,
+                        Long.MAX_VALUE,
+                        recorder -> resumePosition.complete(recorder.getResumePosition())));
         assertThat(resumePosition).succeedsWithin(TIMEOUT).isEqualTo(createPosition(2 * RECORD_COUNT - 1));
         OffsetTranslator firstTranslator = syncs.createTranslator(eventLoop, reader);
         awaitResult(() -> firstTranslator.toOrigin(partition, RECORD_COUNT, 0), resumePosition.get());
@@ -114,8 +119,8 @@ class OffsetSyncsIT {
     @Test
     void recreatesAndRefillsADeletedSyncTopic() throws Exception {
         appendRecords(copy.topicPartition());
-        eventLoop.execute(
-                () -> syncs.createRecorder(eventLoop, reader).open(copy, RECORD_COUNT - 1, 0, recorder -> {}));
+        eventLoop.execute(() -> syncs.createRecorder(eventLoop, reader)
+                .open(copy, RECORD_COUNT - 1, 0, Long.MAX_VALUE, recorder -> {}));
         OffsetTranslator translator = syncs.createTranslator(eventLoop, reader);
         awaitResult(() -> translator.toOrigin(copy.topicPartition(), 1, 0), createPosition(1));
         Uuid deletedId = describeSyncTopic().topicId();

@@ -41,6 +41,7 @@ final class SimulatedSyncSite {
     final SimulatedCluster cluster;
     final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
     UnaryOperator<LogReader> readerDecorator = UnaryOperator.identity();
+    long copiedEndOffset = Long.MAX_VALUE;
 
     SimulatedSyncSite(Random random) {
         cluster = new SimulatedCluster(scheduler, random);
@@ -119,7 +120,7 @@ final class SimulatedSyncSite {
         void takeOver(Consumer<PartitionRecorder> onOpen) {
             SimulatedLog log = cluster.getLog(COPY);
             log.appendMarker(PRODUCER, true);
-            recorder.open(getIdPartition(COPY), log.getEndOffset() - 1, log.getLeaderEpoch(), onOpen);
+            recorder.open(getIdPartition(COPY), log.getEndOffset() - 1, log.getLeaderEpoch(), copiedEndOffset, onOpen);
         }
 
         @Override

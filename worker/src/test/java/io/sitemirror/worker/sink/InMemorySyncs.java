@@ -29,9 +29,14 @@ final class InMemorySyncs {
         return appends.computeIfAbsent(partition, unused -> new ConcurrentHashMap<>());
     }
 
+    void discardProgress() {
+        progress.clear();
+    }
+
     SyncRecorder createRecorder(LogReader reader) {
-        return (partition, fenceOffset, fenceLeaderEpoch, onOpen) -> {
+        return (partition, fenceOffset, fenceLeaderEpoch, copiedEndOffset, onOpen) -> {
             Recorder recorder = new Recorder(partition, fenceOffset, onOpen);
+            recorder.headerEndOffset = copiedEndOffset;
             recorder.cursor =
                     reader.openCursor(partition, LogPosition.ofOffset(0), IsolationLevel.READ_UNCOMMITTED, recorder);
             return recorder.cursor;
@@ -42,6 +47,7 @@ final class InMemorySyncs {
         private final TopicIdPartition partition;
         private final Consumer<PartitionRecorder> onOpen;
         private LogCursor cursor;
+        private long headerEndOffset;
         private OriginPosition position;
         private long copyEndOffset;
 
@@ -55,7 +61,7 @@ final class InMemorySyncs {
         public void onChunk(LogChunk chunk) {
             chunk.batches().stream()
                     .flatMap(batch -> batch.readRecords().stream())
-                    .filter(record -> record.offset() < copyEndOffset && record.headers().length > 0)
+                    .filter(record -> record.offset() < headerEndOffset && record.headers().length > 0)
                     .forEach(record ->
                             position = SinkFixture.decodeHeader(record).getNextPosition());
             if (chunk.nextPosition().offset() >= copyEndOffset) {
@@ -84,6 +90,11 @@ final class InMemorySyncs {
         @Override
         public OriginPosition getResumePosition() {
             return position;
+        }
+
+        @Override
+        public long getStoredEndOffset() {
+            return progress.containsKey(partition) ? progress.get(partition).copyEndOffset() : 0;
         }
 
         @Override

@@ -1,0 +1,123 @@
+package io.sitemirror.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.sink.SinkFixture.Worker;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.testing.TestConfigs;
+import java.util.List;
+import java.util.Random;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a new owner concludes from the log alone, after its predecessor has crashed. */
+class TakeoverValidationTest {
+    private final SinkFixture fixture = new SinkFixture(new Random(1), 1, 1);
+    private final SimulatedLog log = fixture.getLog(0);
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "3, false", "3, true"})
+    void repairsGapBeforeBatchThatTruncatedLogAccepted(int retainedCount, boolean backfill) {
+        if (retainedCount > 0) {
+            copyAndCrash(retainedCount, backfill);
+        }
+        long retainedEndOffset = log.getEndOffset();
+        copyAndCrash(6 - retainedCount, backfill);
+        LogBatch last = log.getBatches(log.getEndOffset() - 1, 1).get(0);
+        log.truncate(retainedEndOffset);
+        appendRecord(new ProducerIdentity("", last.producerId(), last.producerEpoch()), 0, 6);
+
+        copyAndCrash(0, backfill);
+
+        assertThat(getCopiedOffsets())
+                .isEqualTo(
+                        retainedCount == 0 ? List.of(6L, 0L, 1L, 2L, 3L, 4L, 6L) : List.of(0L, 1L, 2L, 6L, 3L, 4L, 6L));
+        assertOnlyProblem(PartitionProblems.DUPLICATE_RECORDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void ignoresForwardedOriginHeadersOfAnotherProducer(int batchCount) {
+        copyAndCrash(3, false);
+        for (int sequence = 0; sequence < batchCount; sequence++) {
+            appendRecord(new ProducerIdentity("", 999_999, (short) 0), sequence, 500);
+        }
+        fixture.appendToAllPartitions(2);
+        fixture.startOwner();
+        fixture.advanceMillis(3_000);
+        assertOnlyProblem(PartitionProblems.BLOCKED);
+
+        for (boolean paused : List.of(true, false)) {
+            fixture.config.set(
+                    TestConfigs.createThreeSites("topics: {rules: [{pattern: orders, paused: " + paused + "}]}"));
+            fixture.advanceMillis(3_000);
+        }
+
+        assertThat(getCopiedOffsets()).filteredOn(offset -> offset != 500).containsExactly(0L, 1L, 2L, 3L, 4L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void acceptsLastBatchWhosePredecessorsAreGone(boolean compacted, boolean backfill) {
+        copyAndCrash(3, backfill);
+        long lastOffset = log.getEndOffset() - 1;
+        if (compacted) {
+            log.compact(record -> record.offset() < lastOffset);
+        } else {
+            log.deleteRecordsBefore(lastOffset);
+        }
+        fixture.syncs.discardProgress();
+
+        copyAndCrash(1, backfill);
+
+        assertThat(getCopiedOffsets()).endsWith(2L, 3L).doesNotHaveDuplicates();
+        assertThat(fixture.problems.getProblems()).isEmpty();
+    }
+
+    @Test
+    void reportsRecordsDeletedBeforeTheyWereInTheOffsetSyncs() {
+        copyAndCrash(2, false);
+        log.deleteRecordsBefore(Long.MAX_VALUE);
+        fixture.syncs.discardProgress();
+
+        copyAndCrash(0, false);
+
+        assertOnlyProblem(PartitionProblems.DUPLICATE_RECORDS);
+    }
+
+    /** Lets a new owner copy {@code recordCount} one-record batches. */
+    private void copyAndCrash(int recordCount, boolean backfill) {
+        Worker worker = fixture.startOwner();
+        fixture.advanceMillis(2_000);
+        for (int index = 0; index < recordCount; index++) {
+            fixture.origin.appendRecord(0, backfill ? 1 : fixture.simulation.getCurrentTimeMillis(), 10);
+            fixture.advanceMillis(500);
+        }
+        worker.process().kill();
+    }
+
+    private void appendRecord(ProducerIdentity producer, int sequence, long originOffset) {
+        ProduceBatch.Builder batch = new ProduceBatch.Builder(producer, sequence, "none", 200);
+        byte[] header = new OriginHeader(fixture.origin.getTopicId(), 0, originOffset).encode();
+        batch.addRecord(fixture.simulation.getCurrentTimeMillis(), null, null, new Header[] {
+            ProduceBatch.createHeader(OriginHeader.KEY, header)
+        });
+        log.appendBatch(batch.build());
+    }
+
+    private List<Long> getCopiedOffsets() {
+        return fixture.getCopiedHeaders(0).stream().map(OriginHeader::offset).toList();
+    }
+
+    private void assertOnlyProblem(String kind) {
+        assertThat(fixture.problems.getProblems()).extracting(Problem::kind).containsExactly(kind);
+    }
+}

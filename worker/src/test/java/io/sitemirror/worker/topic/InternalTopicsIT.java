@@ -1,0 +1,42 @@
+package io.sitemirror.worker.topic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.TestConfigs;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+
+class InternalTopicsIT {
+    @Test
+    void correctsTopicThatWasCreatedWithBrokerDefaults() throws Exception {
+        String name = InternalTopics.PREFIX + "auto-created";
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+        try (Admin admin = EmbeddedKafka.getShared().createAdmin();
+                InternalTopics topics = new InternalTopics(
+                        admin, new ObservableValue<>(TestConfigs.createThreeSites("")), new ProblemRegistry())) {
+            admin.createTopics(List.of(new NewTopic(name, 1, (short) 1))).all().get();
+
+            assertThat(topics.ensureTopic(name, 2, Map.of())).succeedsWithin(ReconcilerFixture.TIMEOUT);
+
+            await().atMost(ReconcilerFixture.TIMEOUT).untilAsserted(() -> {
+                assertThat(TopicAdmin.describeTopic(admin, name).get().partitions())
+                        .hasSize(2);
+                assertThat(admin.describeConfigs(List.of(resource))
+                                .all()
+                                .get()
+                                .get(resource)
+                                .get("cleanup.policy")
+                                .value())
+                        .isEqualTo("compact");
+            });
+        }
+    }
+}
