@@ -36,11 +36,14 @@ final class CommitConverter {
     }
 
     private boolean tryConvert(PositionState position, PositionState.@Nullable LocalCommit commit) {
-        if (commit == null || !position.confirmTopic(offsets)) {
+        if (commit == null) {
             return false;
         }
-        OriginPosition origin = offsets.toOrigin(position.partition, commit.offset(), commit.leaderEpoch());
+        OriginPosition origin = position.confirmTopic(offsets)
+                ? offsets.toOrigin(position.partition, commit.offset(), commit.leaderEpoch())
+                : null;
         if (origin == null) {
+            state.waitingPositions.addPosition(position);
             return false;
         }
         if (position.unclamped != null && origin.offset() >= position.unclamped.offset()) {

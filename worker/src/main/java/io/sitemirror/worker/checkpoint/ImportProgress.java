@@ -18,17 +18,16 @@ final class ImportProgress {
         received = nanosBySource;
     }
 
-    /**
-     * Records the start of a transaction.
-     *
-     * @param allPlanned whether it covers all merged checkpoints
-     * @param allMerged whether no received checkpoint waits for its marker
-     */
-    void beginTransaction(boolean allPlanned, boolean allMerged) {
+    /** Records that the received checkpoints were merged or, unless {@code allMerged}, wait for the next marker. */
+    void mergeReceived(boolean allMerged) {
         awaitingMarker = received;
         if (allMerged) {
             merged = received;
         }
+    }
+
+    /** Records the start of a transaction, which covers all merged checkpoints if {@code allPlanned}. */
+    void beginTransaction(boolean allPlanned) {
         planned = allPlanned ? merged : translated;
     }
 

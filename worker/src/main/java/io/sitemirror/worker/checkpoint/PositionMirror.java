@@ -4,6 +4,7 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
@@ -16,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,7 +49,8 @@ final class PositionMirror {
 
     private final Map<String, Source> sources = new TreeMap<>();
     private final List<ExportSession> exports = new ArrayList<>();
-    private final Set<TopicPartition> changedPartitions = new LinkedHashSet<>();
+    private final Set<TopicPartition> changedPartitions = PartitionMaps.createSet();
+    private final Set<TopicPartition> invalidatedPartitions = PartitionMaps.createSet();
     private final List<Cancellable> registrations = new ArrayList<>();
     private final String site;
     private final Scheduler scheduler;
@@ -83,7 +84,9 @@ final class PositionMirror {
         supervisor = new ShardSupervisor(
                 context, membership, MirrorScope.of(site, config.get(), catalog.get()), this::countTranslation);
         server = new PositionsServer(site, this, context, transport, config);
-        context.offsets().setChangeListener(changedPartitions::add);
+        context.offsets()
+                .setChangeListener((partition, invalidated) ->
+                        (invalidated ? invalidatedPartitions : changedPartitions).add(partition));
     }
 
     /** Starts serving and reporting. */
@@ -156,14 +159,16 @@ final class PositionMirror {
         Map<Integer, PositionShard> shardsByIndex = new HashMap<>();
         shards.forEach(shard -> shardsByIndex.put(shard.id.index(), shard));
         sources.forEach((name, source) -> source.importer.setEndpoints(getOwners(name), shardsByIndex));
-        List<TopicPartition> partitions = ShardState.drainQueue(changedPartitions);
+
         for (PositionShard shard : shards) {
-            partitions.forEach(shard::onPartitionChanged);
+            shard.onPartitionsChanged(changedPartitions, invalidatedPartitions);
             Map<String, Long> receivedNanos = new HashMap<>();
             sources.forEach((name, source) ->
                     receivedNanos.compute(name, (key, absent) -> source.importer.getReceivedNanos(shard)));
             shard.importProgress.setReceived(receivedNanos);
         }
+        changedPartitions.clear();
+        invalidatedPartitions.clear();
         supervisor.runTick(refreshInterval);
         exports.removeIf(ExportSession::isClosed);
         for (PositionShard shard : shards) {

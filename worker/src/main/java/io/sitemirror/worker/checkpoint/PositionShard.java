@@ -33,13 +33,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The stored state is the result of the log up to the stored read offset, so a takeover loses no commit.
- *   <li>A received checkpoint is merged only after the tail has read a marker that was requested after its arrival. A
+ *   <li>A new generation is merged only after the tail has read a marker that was requested after its arrival. A
  *       commit that is read late thus never supersedes a checkpoint that arrived after it was made.
  * </ul>
  */
 final class PositionShard {
-    /** Between transactions, consumers can fetch stable offsets and changes accumulate. */
-    private static final long TRANSACTION_GAP_NANOS = Duration.ofMillis(200).toNanos();
+    /** From one transaction's start to the next. It trades checkpoint age against the brokers' cost per transaction. */
+    private static final long TRANSACTION_INTERVAL_NANOS =
+            Duration.ofMillis(550).toNanos();
+
+    /** Between transactions, consumers can fetch stable offsets. */
+    private static final long TRANSACTION_GAP_NANOS = Duration.ofMillis(150).toNanos();
 
     private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(12).toNanos();
 
@@ -55,7 +59,7 @@ final class PositionShard {
     private static final long MAX_CLAMPED_ADVANCE_DELAY_NANOS =
             Duration.ofSeconds(3).toNanos();
 
-    private record ReceivedKey(String group, TopicPartition partition, String site) {}
+    private record ReceivedKey(PositionState position, String site) {}
 
     final ShardId id;
     final ShardState state;
@@ -69,7 +73,7 @@ final class PositionShard {
     private final CommitConverter converter;
     private final Consumer<Checkpoint> onTranslated;
     private Map<ReceivedKey, Checkpoint> receivedCheckpoints = new LinkedHashMap<>();
-    private Map<ReceivedKey, Checkpoint> checkpointsAwaitingMarker = Map.of();
+    private Map<ReceivedKey, Checkpoint> checkpointsAwaitingMarker = new LinkedHashMap<>();
     private StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
     private LogPosition readPosition = LogPosition.ofOffset(0);
     private @Nullable OffsetsTail tail;
@@ -77,6 +81,9 @@ final class PositionShard {
     private @Nullable TranslationTransaction transaction;
     private ExpirySweep sweep;
     private boolean loaded;
+    private boolean prepared;
+    private boolean restartUnstored;
+    private long nextTransactionNanos = Long.MIN_VALUE;
     private long stepStartNanos;
     private long continuityDeadlineNanos;
     private long clampedAdvanceNanos = Long.MIN_VALUE;
@@ -115,6 +122,11 @@ final class PositionShard {
         return loaded && !session.isClosed();
     }
 
+    /** Returns whether this shard found that the site had restarted, and has not stored that yet. */
+    boolean isRestartUnstored() {
+        return restartUnstored;
+    }
+
     /** Returns the latest time at which all local commits are known to have been read. */
     long getCaughtUpNanos() {
         return cursor == null ? Long.MIN_VALUE : cursor.getCaughtUpNanos();
@@ -143,18 +155,14 @@ final class PositionShard {
     }
 
     void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
-        receivedCheckpoints.put(new ReceivedKey(groupName, partition, checkpoint.getSite()), checkpoint);
+        receivedCheckpoints.put(
+                new ReceivedKey(state.getOrCreatePosition(groupName, partition), checkpoint.getSite()), checkpoint);
     }
 
-    /** Handles a change of the offset syncs or the log of a local partition. */
-    void onPartitionChanged(TopicPartition partition) {
-        for (PositionState position : state.getPositions(partition)) {
-            if (position.translationState == TranslationState.CLAMPED && position.unconvertedCommit == null) {
-                clampedPositionsToAdvance.add(position);
-            } else {
-                state.requestEvaluation(position);
-            }
-        }
+    /** Queues the waiting positions in {@code changed}, and all positions in {@code invalidated}. */
+    void onPartitionsChanged(Set<TopicPartition> changed, Set<TopicPartition> invalidated) {
+        state.waitingPositions.removePositions(changed, this::queuePosition);
+        invalidated.forEach(partition -> state.getPositions(partition).forEach(state::requestEvaluation));
     }
 
     /** Does the work that has accumulated. Translations are committed again every {@code refreshInterval}. */
@@ -173,7 +181,13 @@ final class PositionShard {
         }
         state.groupsToSeed.forEach(summary::checkGroupType);
         converter.convertCommits();
-        if (transaction == null && nowNanos - stepStartNanos >= TRANSACTION_GAP_NANOS) {
+        if (transaction == null && nowNanos >= nextTransactionNanos) {
+            if (!prepared && mergeAdvances()) {
+                // One tick for the lookups lets a single request carry all offsets of a group.
+                prepared = true;
+                return;
+            }
+            prepared = false;
             if (nowNanos >= clampedAdvanceNanos) {
                 clampedAdvanceNanos = nowNanos
                         + Math.min(
@@ -183,6 +197,35 @@ final class PositionShard {
             }
             sweep.runStep(refreshInterval);
             beginTransactionIfNeeded();
+        }
+    }
+
+    /**
+     * Merges the received checkpoints that continue a known generation, on which the order of commits does not depend. Returns whether a translation awaits a lookup.
+     */
+    private boolean mergeAdvances() {
+        boolean lookupPending = false;
+        for (Map.Entry<ReceivedKey, Checkpoint> entry : receivedCheckpoints.entrySet()) {
+            PositionState position = entry.getKey().position();
+            Checkpoint checkpoint = entry.getValue();
+            Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
+            if (previous != null && previous.generation().equals(checkpoint.generation())) {
+                state.mergeCheckpoint(position, checkpoint);
+                lookupPending |= planner.prefetchTranslation(position, checkpoint);
+            } else {
+                checkpointsAwaitingMarker.put(entry.getKey(), checkpoint);
+            }
+        }
+        receivedCheckpoints = new LinkedHashMap<>();
+        importProgress.mergeReceived(checkpointsAwaitingMarker.isEmpty());
+        return lookupPending;
+    }
+
+    private void queuePosition(PositionState position) {
+        if (position.translationState == TranslationState.CLAMPED && position.unconvertedCommit == null) {
+            clampedPositionsToAdvance.add(position);
+        } else {
+            state.requestEvaluation(position);
         }
     }
 
@@ -238,6 +281,7 @@ final class PositionShard {
         if (progress.getTimeMs() != 0
                 && leaderEpoch != progress.getReadLeaderEpoch()
                 && scheduler.getNanoTime() > continuityDeadlineNanos) {
+            restartUnstored = true;
             progress = progress.toBuilder()
                     .setRestartLeaderEpoch(leaderEpoch)
                     .setRestartTimeMs(scheduler.getCurrentTimeMillis())
@@ -253,9 +297,9 @@ final class PositionShard {
                         ? progress.getRestartLeaderEpoch()
                         : -1);
         List<Write> writes = planner.planWrites();
-        importProgress.beginTransaction(state.positionsToTranslate.isEmpty(), receivedCheckpoints.isEmpty());
+        importProgress.beginTransaction(state.positionsToTranslate.isEmpty());
         if (writes.isEmpty()
-                && receivedCheckpoints.isEmpty()
+                && checkpointsAwaitingMarker.isEmpty()
                 && state.positionsToStore.isEmpty()
                 && state.subscriptionsToStore.isEmpty()
                 && Math.abs(nowMs - progress.getTimeMs()) < PROGRESS_INTERVAL_MS) {
@@ -263,10 +307,11 @@ final class PositionShard {
             return;
         }
         startStep();
-        checkpointsAwaitingMarker = receivedCheckpoints;
-        receivedCheckpoints = new LinkedHashMap<>();
+        if (checkpointsAwaitingMarker.isEmpty() && state.positionsToTranslate.isEmpty()) {
+            nextTransactionNanos = stepStartNanos + TRANSACTION_INTERVAL_NANOS;
+        }
         transaction = new TranslationTransaction(
-                writes, session, state, Objects.requireNonNull(tail), planner, this::advanceProgress);
+                writes, session, scheduler, state, Objects.requireNonNull(tail), planner, this::advanceProgress);
         transaction.begin();
     }
 
@@ -284,15 +329,21 @@ final class PositionShard {
     private void finishTransaction(TranslationTransaction finished) {
         transaction = null;
         startStep();
+        nextTransactionNanos = Math.max(nextTransactionNanos, stepStartNanos + TRANSACTION_GAP_NANOS);
         if (finished.isCommitted()) {
+            restartUnstored = false;
             for (Write write : finished.getAcceptedWrites()) {
                 planner.confirmWrite(write);
                 onTranslated.accept(write.checkpoint());
             }
         }
-        checkpointsAwaitingMarker.forEach((key, checkpoint) ->
-                state.mergeCheckpoint(state.getOrCreatePosition(key.group(), key.partition()), checkpoint));
-        checkpointsAwaitingMarker = Map.of();
-        importProgress.finishTransaction(finished.isCommitted());
+        checkpointsAwaitingMarker.forEach((key, checkpoint) -> {
+            // The sweep may have removed the position since the checkpoint arrived.
+            PositionState position = state.getOrCreatePosition(key.position().group.name, key.position().partition);
+            state.mergeCheckpoint(position, checkpoint);
+            planner.prefetchTranslation(position, checkpoint);
+        });
+        checkpointsAwaitingMarker = new LinkedHashMap<>();
+        importProgress.finishTransaction(finished.isCommitted() && !finished.isShortened());
     }
 }

@@ -47,6 +47,13 @@ final class PositionState {
     @Nullable
     LocalCommit earlierUnconvertedCommit;
 
+    /** Translated if the latest checkpoint cannot be, because frequent checkpoints can stay ahead of offset lookups. */
+    @Nullable
+    Checkpoint earlierPendingCheckpoint;
+
+    /** Whether {@link WaitingPositions} contains this position. */
+    boolean waiting;
+
     /** The commits in applications' open transactions. */
     int openCommitCount;
 

@@ -1,11 +1,11 @@
 package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,8 +28,9 @@ final class ShardState {
     final Set<PositionState> clampedPositionsToStore = new LinkedHashSet<>();
     final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
     final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
+    final WaitingPositions waitingPositions = new WaitingPositions();
 
-    private final Map<TopicPartition, List<PositionState>> positionsByPartition = new HashMap<>();
+    private final Map<TopicPartition, List<PositionState>> positionsByPartition = PartitionMaps.createMap();
     private final Scheduler clock;
     private MirrorScope scope;
 

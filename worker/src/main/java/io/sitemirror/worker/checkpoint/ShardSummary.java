@@ -67,6 +67,10 @@ final class ShardSummary {
         position.conflictSites = sites;
     }
 
+    void setPending(PositionState position) {
+        changeState(position, TranslationState.PENDING, position.source);
+    }
+
     void reportRejection(PositionState position, String source, KafkaException error) {
         if (!getProblemGroups(REJECTED).containsKey(position.group)) {
             problems.report(

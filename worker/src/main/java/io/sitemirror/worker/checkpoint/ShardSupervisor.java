@@ -92,7 +92,9 @@ final class ShardSupervisor {
                 notRunningNanos = nowNanos;
                 return;
             }
-            continuityDeadlineNanos = shard.getCaughtUpNanos() + CONTINUITY_TIMEOUT_NANOS;
+            if (!shard.isRestartUnstored()) {
+                continuityDeadlineNanos = shard.getCaughtUpNanos() + CONTINUITY_TIMEOUT_NANOS;
+            }
             if (failureCount > 0 && nowNanos - notRunningNanos > STABLE_RUN_NANOS) {
                 failureCount = 0;
                 clearProblem();

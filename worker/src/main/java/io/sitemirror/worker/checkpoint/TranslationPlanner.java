@@ -71,6 +71,14 @@ final class TranslationPlanner {
         minMemberLeaderEpoch = leaderEpoch;
     }
 
+    /** Starts the lookups that translating {@code checkpoint} needs, and returns whether any is pending. */
+    boolean prefetchTranslation(PositionState position, Checkpoint checkpoint) {
+        return position.group.included
+                && state.getScope().includesPartition(position.partition)
+                && (!position.confirmTopic(offsets)
+                        || offsets.toLocal(position.partition, checkpoint.position()) == null);
+    }
+
     /** Evaluates queued positions until the queue is empty or one transaction is full. */
     List<Write> planWrites() {
         long nowNanos = clock.getNanoTime();
@@ -118,6 +126,9 @@ final class TranslationPlanner {
                 isSeed ? TranslationState.SEEDED : toState(write.local()),
                 write.checkpoint().getSite(),
                 write.position().selectGenerations());
+        if (write.position().earlierPendingCheckpoint != null) {
+            summary.setPending(write.position());
+        }
     }
 
     /** Returns the positions that wait for the activity timeout or for an application's transaction. */
@@ -182,6 +193,7 @@ final class TranslationPlanner {
     private @Nullable Write translatePosition(PositionState position, Selection selection) {
         Write write = position.confirmTopic(offsets) ? findLowestTranslation(position, selection) : null;
         if (write == null) {
+            state.waitingPositions.addPosition(position);
             summary.setState(
                     position,
                     TranslationState.PENDING,
@@ -212,19 +224,47 @@ final class TranslationPlanner {
 
     /** Compares in local offsets, because origin offsets of different incarnations or leader epochs have no order. */
     private @Nullable Write findLowestTranslation(PositionState position, Selection selection) {
+        if (position.earlierPendingCheckpoint != null
+                && !selection.winners().contains(position.earlierPendingCheckpoint.generation())) {
+            position.earlierPendingCheckpoint = null;
+        }
         Write lowest = null;
         for (Generation winner : selection.winners()) {
             Checkpoint checkpoint = Objects.requireNonNull(position.findCheckpoint(winner.site()));
-            LocalPosition local = offsets.toLocal(position.partition, checkpoint.position());
-            if (local == null) {
+            Write write = translateCheckpoint(position, checkpoint);
+            if (write == null) {
                 return null;
             }
-            Write write = new Write(position, checkpoint, local, position.recordOffset);
             if (lowest == null || POSITION_ORDER.compare(write, lowest) < 0) {
                 lowest = write;
             }
         }
         return lowest;
+    }
+
+    /** Translates {@code latest} or, while that is pending, an earlier checkpoint of its generation. */
+    private @Nullable Write translateCheckpoint(PositionState position, Checkpoint latest) {
+        Checkpoint earlier = position.earlierPendingCheckpoint;
+        Write write = createWrite(position, latest);
+        if (earlier != null && earlier.generation().equals(latest.generation())) {
+            if (write != null) {
+                position.earlierPendingCheckpoint = null;
+                return write;
+            }
+            write = createWrite(position, earlier);
+            position.earlierPendingCheckpoint = write == null ? earlier : latest;
+        } else if (write == null) {
+            position.earlierPendingCheckpoint = latest;
+        }
+        return write;
+    }
+
+    private @Nullable Write createWrite(PositionState position, Checkpoint checkpoint) {
+        LocalPosition local = offsets.toLocal(position.partition, checkpoint.position());
+        if (local == null || local.kind() == LocalPosition.Kind.CLAMPED) {
+            state.waitingPositions.addPosition(position);
+        }
+        return local == null ? null : new Write(position, checkpoint, local, position.recordOffset);
     }
 
     /** An active group still gets a position that it lacks, because a restart without one would skip records. */

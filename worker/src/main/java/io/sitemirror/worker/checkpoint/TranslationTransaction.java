@@ -2,6 +2,8 @@ package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.worker.checkpoint.TranslationPlanner.Write;
 import io.sitemirror.worker.proto.StoredShardProgress;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,16 +33,28 @@ final class TranslationTransaction {
 
     private static final int RECORD_OVERHEAD = 80;
 
+    /** Requests that a slow broker has not taken by then move to the next transaction, so that this one does not time out. */
+    private static final long SEND_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** Each concurrent request needs a connection, so they are spread over this many round trips. */
+    private static final int ROUND_TRIP_COUNT = 3;
+
+    private static final int MAX_PENDING_REQUESTS = 32;
+
     private final List<Write> acceptedWrites = new ArrayList<>();
     private final Queue<List<Write>> unsentRequests = new ArrayDeque<>();
     private final List<Write> writes;
     private final ShardSession session;
+    private final Scheduler clock;
+    private final long sendDeadlineNanos;
     private final ShardState state;
     private final OffsetsTail tail;
     private final TranslationPlanner planner;
     private final Supplier<StoredShardProgress> progress;
     private int pendingRequestCount = 1;
     private int readWriteCount;
+    private int maxPendingRequestCount;
+    private boolean shortened;
     private boolean decided;
     private boolean committed;
     private boolean ended;
@@ -49,12 +63,15 @@ final class TranslationTransaction {
     TranslationTransaction(
             List<Write> writes,
             ShardSession session,
+            Scheduler clock,
             ShardState state,
             OffsetsTail tail,
             TranslationPlanner planner,
             Supplier<StoredShardProgress> progress) {
         this.writes = writes;
         this.session = session;
+        this.clock = clock;
+        sendDeadlineNanos = clock.getNanoTime() + SEND_TIMEOUT_NANOS;
         this.state = state;
         this.tail = tail;
         this.planner = planner;
@@ -67,6 +84,7 @@ final class TranslationTransaction {
                     .collect(Collectors.groupingBy(
                             write -> write.position().group.name, LinkedHashMap::new, Collectors.toList()))
                     .forEach(this::queueRequests);
+            maxPendingRequestCount = Math.min(1 + unsentRequests.size() / ROUND_TRIP_COUNT, MAX_PENDING_REQUESTS);
             continueRequests();
         });
     }
@@ -113,6 +131,11 @@ final class TranslationTransaction {
         return committed;
     }
 
+    /** Returns whether some planned offsets were left to the next transaction. */
+    boolean isShortened() {
+        return shortened;
+    }
+
     List<Write> getWrites() {
         return writes;
     }
@@ -127,7 +150,13 @@ final class TranslationTransaction {
      */
     private void continueRequests() {
         pendingRequestCount--;
-        while (!unsentRequests.isEmpty() && (pendingRequestCount == 0 || !acceptedWrites.isEmpty())) {
+        if (!unsentRequests.isEmpty() && !acceptedWrites.isEmpty() && clock.getNanoTime() > sendDeadlineNanos) {
+            shortened = true;
+            unsentRequests.forEach(request -> request.forEach(write -> state.requestEvaluation(write.position())));
+            unsentRequests.clear();
+        }
+        while (!unsentRequests.isEmpty()
+                && pendingRequestCount < (acceptedWrites.isEmpty() ? 1 : maxPendingRequestCount)) {
             sendRequest(unsentRequests.remove());
         }
         decideIfReady();

@@ -31,7 +31,7 @@ public final class BrokerTransactionClient implements TransactionClient {
     /** Coordinator requests wait for replication, so transactional IDs share connections of their own. */
     private static final int FIRST_CONNECTION_INDEX = 32;
 
-    private static final int CONNECTION_COUNT = 4;
+    private static final int CONNECTION_COUNT = 16;
     private static final long INITIAL_BACKOFF_MS = 2;
     private static final long MAX_BACKOFF_MS = 100;
     private static final Set<Errors> PARTITION_RESULTS = EnumSet.of(

@@ -76,6 +76,11 @@ public final class CoordinatorClient {
         }
     }
 
+    /** Returns the cached coordinator of {@code key}, or {@link BrokerClient#ANY_BROKER}. */
+    public int getCoordinatorId(String key) {
+        return coordinatorIds.getOrDefault(key, BrokerClient.ANY_BROKER);
+    }
+
     private void findCoordinators() {
         if (lookupInFlight || waitingRequests.isEmpty()) {
             return;

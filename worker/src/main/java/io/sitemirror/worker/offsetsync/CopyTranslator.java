@@ -33,7 +33,7 @@ final class CopyTranslator extends PartitionTranslator {
             Uuid originTopicId,
             @Nullable AdoptedPrefix prefix,
             OffsetMap storedMap,
-            Runnable changeListener) {
+            OffsetTranslator.ChangeListener changeListener) {
         super(reader, leaderEpochs, END_LOOKUP_DELAY, changeListener);
         this.headers = new HeaderSearch(reader, log, headerBudget, this::onLookupComplete);
         this.originTopicId = originTopicId;

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
-import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +11,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A null result means "not known yet": the translator loads what it lacks, then calls the change listener.
  */
 public interface OffsetTranslator {
+    /** Receives the partitions whose null or clamped results may have changed. */
+    @FunctionalInterface
+    interface ChangeListener {
+        /** If {@code invalidated}, any earlier result may be wrong, as after a truncation or recreation of the local log. */
+        void onChange(TopicPartition partition, boolean invalidated);
+    }
+
     /**
      * Converts a committed offset.
      *
@@ -31,9 +37,5 @@ public interface OffsetTranslator {
      */
     boolean isTopicCurrent(TopicPartition partition, long nanoTime);
 
-    /**
-     * Sets the listener that is called when a null or clamped result for a partition may have changed, or when earlier
-     * results became invalid because the local log was truncated or recreated.
-     */
-    void setChangeListener(Consumer<TopicPartition> listener);
+    void setChangeListener(ChangeListener listener);
 }

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates for a partition at its origin, where offsets are equal unless the log lost its tail or was recreated. */
 final class OriginTranslator extends PartitionTranslator {
-    private static final Duration END_LOOKUP_DELAY = Duration.ofMillis(200);
+    /** Callers query once per 100 ms, and the result should be there for their next query. */
+    private static final Duration END_LOOKUP_DELAY = Duration.ofMillis(10);
 
-    OriginTranslator(PartitionReader reader, LeaderEpochs leaderEpochs, Runnable changeListener) {
+    OriginTranslator(
+            PartitionReader reader, LeaderEpochs leaderEpochs, OffsetTranslator.ChangeListener changeListener) {
         super(reader, leaderEpochs, END_LOOKUP_DELAY, changeListener);
     }
 

@@ -10,12 +10,15 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class PartitionTranslator implements LocalLog.Listener permits OriginTranslator, CopyTranslator {
     final PartitionReader reader;
     final LocalLog log;
-    private final Runnable changeListener;
+    private final OffsetTranslator.ChangeListener changeListener;
     /** Whether a null or clamped result was returned since the last notification. */
     private boolean resultPending;
 
     PartitionTranslator(
-            PartitionReader reader, LeaderEpochs leaderEpochs, Duration endLookupDelay, Runnable changeListener) {
+            PartitionReader reader,
+            LeaderEpochs leaderEpochs,
+            Duration endLookupDelay,
+            OffsetTranslator.ChangeListener changeListener) {
         this.reader = reader;
         this.changeListener = changeListener;
         this.log = new LocalLog(reader, leaderEpochs, endLookupDelay, this);
@@ -58,13 +61,17 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     @Override
     public final void onLookupComplete() {
         if (resultPending) {
-            onInvalidation();
+            notifyListener(false);
         }
     }
 
     @Override
     public final void onInvalidation() {
+        notifyListener(true);
+    }
+
+    private void notifyListener(boolean invalidated) {
         resultPending = false;
-        changeListener.run();
+        changeListener.onChange(getPartition().topicPartition(), invalidated);
     }
 }

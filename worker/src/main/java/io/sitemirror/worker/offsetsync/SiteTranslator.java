@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -11,11 +12,9 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -32,13 +31,15 @@ final class SiteTranslator implements OffsetTranslator {
     private final ObservableValue<TopicCatalog> catalog;
     private final HeaderCache.Budget headerBudget;
     private final ProblemRegistry problems;
-    private final Map<TopicPartition, PartitionTranslator> translators = new HashMap<>();
+    private final Map<TopicPartition, PartitionTranslator> translators = PartitionMaps.createMap();
     private final Map<CopyId, CopyTranslator> copyTranslators = new HashMap<>();
     /** Partitions whose queries wait for the catalog, the index or a metadata update. */
-    private final Set<TopicPartition> deferredPartitions = new LinkedHashSet<>();
+    private final Set<TopicPartition> deferredPartitions = PartitionMaps.createSet();
 
-    private final Set<TopicPartition> changedPartitions = new LinkedHashSet<>();
-    private Consumer<TopicPartition> changeListener = partition -> {};
+    /** The pending notifications; a value is true if earlier results are invalid. */
+    private Map<TopicPartition, Boolean> changedPartitions = PartitionMaps.createMap();
+
+    private ChangeListener changeListener = (partition, invalidated) -> {};
     private boolean indexLoaded;
     private long metadataUpdateNanos;
     /** The latest metadata was requested after this time, at which the previous response arrived. */
@@ -101,7 +102,7 @@ final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public void setChangeListener(Consumer<TopicPartition> listener) {
+    public void setChangeListener(ChangeListener listener) {
         changeListener = listener;
     }
 
@@ -120,7 +121,7 @@ final class SiteTranslator implements OffsetTranslator {
         }
         PartitionReader partitionReader =
                 new PartitionReader(scheduler, reader, new TopicIdPartition(topicId, partition), problems);
-        Runnable onChange = () -> scheduleNotification(partition);
+        ChangeListener onChange = this::scheduleNotification;
         PartitionTranslator translator;
         if (remoteTopic == null) {
             translator = new OriginTranslator(partitionReader, leaderEpochs, onChange);
@@ -161,7 +162,7 @@ final class SiteTranslator implements OffsetTranslator {
                 translator.reader.cancelOperations();
                 translators.remove(partition.topicPartition());
                 copyTranslators.remove(CopyId.of(partition));
-                scheduleNotification(partition.topicPartition());
+                scheduleNotification(partition.topicPartition(), true);
             } else if (remoteTopic != null && translator instanceof CopyTranslator copyTranslator) {
                 copyTranslator.setOriginTopicId(remoteTopic.origin().topicId());
             }
@@ -182,20 +183,20 @@ final class SiteTranslator implements OffsetTranslator {
     }
 
     private void notifyDeferredPartitions() {
-        deferredPartitions.forEach(this::scheduleNotification);
+        deferredPartitions.forEach(partition -> scheduleNotification(partition, false));
         deferredPartitions.clear();
     }
 
     /** The listener runs in its own task, so it may call this translator. */
-    private void scheduleNotification(TopicPartition partition) {
+    private void scheduleNotification(TopicPartition partition, boolean invalidated) {
         if (changedPartitions.isEmpty()) {
             scheduler.execute(() -> {
-                List<TopicPartition> partitions = List.copyOf(changedPartitions);
-                changedPartitions.clear();
-                partitions.forEach(changeListener);
+                Map<TopicPartition, Boolean> partitions = changedPartitions;
+                changedPartitions = PartitionMaps.createMap();
+                partitions.forEach(changeListener::onChange);
             });
         }
-        changedPartitions.add(partition);
+        changedPartitions.merge(partition, invalidated, Boolean::logicalOr);
     }
 
     private static @Nullable Uuid findTopicId(TopicCatalog topics, String topic) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -359,6 +360,37 @@ class PositionMirrorTest {
 
         assertThat(harbor.getStatus("north")).anyMatch(status -> status.ageMs() >= 29_900);
         assertThat(harbor.getStatus("east")).allMatch(status -> status.ageMs() < 2_000);
+    }
+
+    @Test
+    void advancesAGroupWhoseCommitsOutpaceOffsetLookups() {
+        east.lookupDelay = Duration.ofSeconds(1);
+        for (int position = 101; position <= 300; position++) {
+            north.commitPosition(GROUP, ORIGIN, position);
+            mesh.simulation.advanceTime(Duration.ofMillis(100));
+            assertThat(east.fetchPosition(GROUP, ORIGIN)).isBetween(position - 50L, (long) position);
+        }
+        mesh.advanceSeconds(4);
+
+        assertPositions(300, 300, 300);
+    }
+
+    @Test
+    void advancesEveryGroupWhileCommitsExceedTheBrokersCapacity() {
+        List<String> groups =
+                IntStream.range(0, 400).mapToObj(index -> "group-" + index).toList();
+        east.coordinator.serviceTime = Duration.ofMillis(100);
+        for (int position = 1; position <= 12; position++) {
+            for (String group : groups) {
+                north.commitPosition(group, ORIGIN, position);
+            }
+            mesh.advanceSeconds(5);
+        }
+        assertThat(groups).allMatch(group -> east.fetchPosition(group, ORIGIN) > 0);
+
+        east.coordinator.serviceTime = Duration.ZERO;
+        mesh.advanceSeconds(10);
+        assertThat(groups).allMatch(group -> east.fetchPosition(group, ORIGIN) == 12);
     }
 
     private void startConflict() {

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,7 +54,7 @@ class PositionSimulationTest {
         }
 
         @Override
-        public void setChangeListener(Consumer<TopicPartition> listener) {
+        public void setChangeListener(ChangeListener listener) {
             delegate.setChangeListener(listener);
         }
     }

@@ -12,6 +12,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +45,11 @@ final class SimulatedGroupCoordinator {
     final Set<String> unauthorizedGroups = new HashSet<>();
     TranslationListener listener = (commit, recordOffset, replacesOffset) -> {};
     Runnable beforeTranslation = () -> {};
+
+    /** The coordinators handle one TxnOffsetCommit request at a time, and each takes this long. */
+    Duration serviceTime = Duration.ZERO;
+
+    private long busyUntilNanos = Long.MIN_VALUE;
 
     private final Map<Key, Entry> offsets = new HashMap<>();
     private final Map<Long, Map<Key, Entry>> openTransactions = new HashMap<>();
@@ -128,7 +134,11 @@ final class SimulatedGroupCoordinator {
                     process.execute(() -> onFailure.accept(new KafkaException("Another verification is pending")));
                     return;
                 }
-                cluster.sendRequest(process, () -> appendTranslations(producer, group, commits), onResult, onFailure);
+                busyUntilNanos = Math.max(busyUntilNanos, clock.getNanoTime()) + serviceTime.toNanos();
+                process.schedule(
+                        Duration.ofNanos(busyUntilNanos - clock.getNanoTime()),
+                        () -> cluster.sendRequest(
+                                process, () -> appendTranslations(producer, group, commits), onResult, onFailure));
             }
 
             @Override

@@ -21,10 +21,11 @@ import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -45,7 +46,8 @@ final class SimulatedSite {
         final ProblemRegistry problems = new ProblemRegistry();
         final StaticMembership membership;
         final PositionMirror mirror;
-        private Consumer<TopicPartition> changeListener;
+        private final Set<OriginPosition> lookedUpPositions = new HashSet<>();
+        private ChangeListener changeListener;
 
         Worker(int index) {
             WorkerInfo self = new WorkerInfo(new HostPort(name, index + 1), mesh.random.nextLong());
@@ -80,7 +82,14 @@ final class SimulatedSite {
         }
 
         @Override
-        public LocalPosition toLocal(TopicPartition partition, OriginPosition position) {
+        public @Nullable LocalPosition toLocal(TopicPartition partition, OriginPosition position) {
+            if (!lookupDelay.isZero() && !lookedUpPositions.contains(position)) {
+                process.schedule(lookupDelay, () -> {
+                    lookedUpPositions.add(position);
+                    changeListener.onChange(partition, false);
+                });
+                return null;
+            }
             String origin = getOrigin(partition);
             if (position.offset() < startOffset) {
                 return new LocalPosition(startOffset + getShift(origin), LocalPosition.Kind.RAISED);
@@ -97,7 +106,7 @@ final class SimulatedSite {
         }
 
         @Override
-        public void setChangeListener(Consumer<TopicPartition> listener) {
+        public void setChangeListener(ChangeListener listener) {
             changeListener = listener;
         }
     }
@@ -110,6 +119,9 @@ final class SimulatedSite {
 
     /** The first origin offset that this site still holds of every partition. */
     long startOffset;
+
+    /** How long the first translation of each position is pending. */
+    Duration lookupDelay = Duration.ZERO;
 
     private final Map<String, Long> endOffsets = new HashMap<>();
     private final SimulatedMesh mesh;
@@ -158,15 +170,17 @@ final class SimulatedSite {
     }
 
     void setEndOffset(String origin, long originOffset) {
-        if (endOffsets.put(origin, originOffset) != originOffset) {
-            workers.forEach(worker -> worker.changeListener.accept(getPartition(origin)));
+        long previousOffset = endOffsets.put(origin, originOffset);
+        if (previousOffset != originOffset) {
+            workers.forEach(
+                    worker -> worker.changeListener.onChange(getPartition(origin), originOffset < previousOffset));
         }
     }
 
     void setCatalogCurrent(boolean current) {
         catalogCurrent = current;
-        workers.forEach(
-                worker -> endOffsets.keySet().forEach(origin -> worker.changeListener.accept(getPartition(origin))));
+        workers.forEach(worker ->
+                endOffsets.keySet().forEach(origin -> worker.changeListener.onChange(getPartition(origin), false)));
     }
 
     void commitPosition(String group, String origin, long originOffset) {

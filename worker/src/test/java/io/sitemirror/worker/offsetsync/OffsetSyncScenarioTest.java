@@ -96,7 +96,8 @@ class OffsetSyncScenarioTest {
         assertThat(sink.translator.toOrigin(ORIGIN, 0, 0)).isEqualTo(createPosition(0));
         site.cluster.createTopic(ORIGIN.topic(), 1);
         long commitNanos = site.scheduler.getNanoTime();
-        sink.translator.setChangeListener(partition -> sink.translator.isTopicCurrent(partition, commitNanos));
+        sink.translator.setChangeListener(
+                (partition, invalidated) -> sink.translator.isTopicCurrent(partition, commitNanos));
 
         assertThat(sink.translator.isTopicCurrent(ORIGIN, commitNanos)).isFalse();
         site.advanceSeconds(1);

@@ -93,7 +93,7 @@ final class SimulatedSyncSite {
     <T> T translate(Function<OffsetTranslator, T> query) {
         Worker worker = startWorker();
         AtomicReference<T> result = new AtomicReference<>(query.apply(worker.translator));
-        worker.translator.setChangeListener(partition -> result.set(query.apply(worker.translator)));
+        worker.translator.setChangeListener((partition, invalidated) -> result.set(query.apply(worker.translator)));
         advanceSeconds(5);
         worker.process.kill();
         return result.get();

@@ -61,8 +61,10 @@ final class TranslationSimulation {
             result = call.get();
         }
 
-        void repeatFor(TopicPartition changedPartition) {
-            if (partition.equals(changedPartition)) {
+        void repeatFor(TopicPartition changedPartition, boolean invalidated) {
+            boolean pending = result == null
+                    || (result instanceof LocalPosition local && local.kind() == LocalPosition.Kind.CLAMPED);
+            if (partition.equals(changedPartition) && (invalidated || pending)) {
                 result = call.get();
             }
         }
@@ -175,7 +177,7 @@ final class TranslationSimulation {
         }
         translatorWorker = site.startWorker();
         translatorWorker.translator.setChangeListener(this::repeatQueries);
-        List.of(ORIGIN, COPY).forEach(this::repeatQueries);
+        List.of(ORIGIN, COPY).forEach(partition -> repeatQueries(partition, true));
     }
 
     /** Plays the source and the sink, which rely on the recorder for the resume position. */
@@ -221,9 +223,9 @@ final class TranslationSimulation {
                 new Query<>(partition, offset, () -> translatorWorker.translator.toOrigin(partition, offset, -1)));
     }
 
-    private void repeatQueries(TopicPartition partition) {
-        localQueries.forEach(query -> query.repeatFor(partition));
-        originQueries.forEach(query -> query.repeatFor(partition));
+    private void repeatQueries(TopicPartition partition, boolean invalidated) {
+        localQueries.forEach(query -> query.repeatFor(partition, invalidated));
+        originQueries.forEach(query -> query.repeatFor(partition, invalidated));
     }
 
     private void checkTranslations() {

@@ -38,10 +38,6 @@ import org.apache.kafka.common.requests.TxnOffsetCommitResponse;
 
 /** A {@link GroupWriter} for real brokers, in the request versions that keep the producer epoch across commits. */
 public final class BrokerGroupWriter implements GroupWriter {
-    /** A broker handles the requests of one connection serially, including the wait for replication. */
-    private static final int CONNECTION_COUNT = 16;
-
-    private static final int FIRST_CONNECTION_INDEX = 40;
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(20);
     private static final Set<Errors> REJECTIONS = EnumSet.of(
             Errors.GROUP_AUTHORIZATION_FAILED,
@@ -64,7 +60,7 @@ public final class BrokerGroupWriter implements GroupWriter {
     private final KafkaEventLoop eventLoop;
     private final BrokerClient brokers;
     private final CoordinatorClient coordinators;
-    private int requestCount;
+    private final Map<Integer, ConnectionPool> pools = new HashMap<>();
 
     public BrokerGroupWriter(KafkaEventLoop eventLoop) {
         this.eventLoop = eventLoop;
@@ -136,8 +132,16 @@ public final class BrokerGroupWriter implements GroupWriter {
         findLeader(
                 partition,
                 eventLoop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(brokers.getRequestTimeoutMs()),
-                leader -> brokers.send(
-                        leader.id(), selectConnection(), ProduceRequest.builder(data, true), onResponse, onFailure),
+                leader -> {
+                    ConnectionPool pool = getPool(leader.id());
+                    int connectionIndex = pool.acquireConnection();
+                    brokers.send(
+                            leader.id(),
+                            connectionIndex,
+                            ProduceRequest.builder(data, true),
+                            pool.releaseBefore(connectionIndex, onResponse),
+                            pool.releaseBefore(connectionIndex, onFailure));
+                },
                 onFailure);
     }
 
@@ -147,12 +151,14 @@ public final class BrokerGroupWriter implements GroupWriter {
             int retryCount,
             Consumer<Map<TopicPartition, KafkaException>> onResult,
             Consumer<KafkaException> onFailure) {
+        ConnectionPool pool = getPool(coordinators.getCoordinatorId(routingGroup));
+        int connectionIndex = pool.acquireConnection();
         coordinators.send(
                 routingGroup,
-                selectConnection(),
+                connectionIndex,
                 TxnOffsetCommitRequest.Builder.forTopicNames(data, false),
                 brokers.getRequestTimeoutMs(),
-                (TxnOffsetCommitResponse response) -> {
+                pool.releaseBefore(connectionIndex, (TxnOffsetCommitResponse response) -> {
                     if (retryCount > 0
                             && !Collections.disjoint(response.errorCounts().keySet(), TRANSIENT_REJECTIONS)) {
                         eventLoop.schedule(
@@ -161,8 +167,8 @@ public final class BrokerGroupWriter implements GroupWriter {
                     } else {
                         reportCommitResult(response, onResult, onFailure);
                     }
-                },
-                onFailure);
+                }),
+                pool.releaseBefore(connectionIndex, onFailure));
     }
 
     private void findLeader(
@@ -199,7 +205,7 @@ public final class BrokerGroupWriter implements GroupWriter {
         onResult.accept(rejections);
     }
 
-    private int selectConnection() {
-        return FIRST_CONNECTION_INDEX + Math.floorMod(requestCount++, CONNECTION_COUNT);
+    private ConnectionPool getPool(int brokerId) {
+        return pools.computeIfAbsent(brokerId, unused -> new ConnectionPool());
     }
 }
