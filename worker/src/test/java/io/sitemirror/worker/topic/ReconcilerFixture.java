@@ -42,7 +42,7 @@ final class ReconcilerFixture implements AutoCloseable {
     private final EmbeddedKafka kafka = new EmbeddedKafka(
             1,
             Map.of(
-                    "authorizer.class.name", "StandardAuthorizer",
+                    "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
                     "allow.everyone.if.no.acl.found", "true",
                     "log.message.timestamp.type", "LogAppendTime",
                     "log.message.timestamp.before.max.ms", "60000"));
