@@ -11,4 +11,9 @@ public record MigrationConfig(
         @Setting(
                 description = "Writes `ORIGIN.checkpoints.internal` and `ORIGIN.heartbeats` for `RemoteClusterUtils`.",
                 defaultValue = "false")
-        boolean compatibilityTopics) {}
+        boolean compatibilityTopics) {
+    /** Returns whether either setting is on, which shows that a topic named {@code heartbeats} is MirrorMaker 2's. */
+    public boolean isEnabled() {
+        return adoptTopics || compatibilityTopics;
+    }
+}

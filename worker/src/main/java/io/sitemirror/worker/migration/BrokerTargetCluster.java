@@ -23,6 +23,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnstableOffsetCommitException;
 
 /** Reads the state that MirrorMaker 2 keeps at its target in dedicated mode, under the default names. */
 final class BrokerTargetCluster implements TargetCluster {
@@ -110,18 +111,21 @@ final class BrokerTargetCluster implements TargetCluster {
     }
 
     private StoredProgress readOffsetTopic(String originSite, Map<TopicPartition, LogOffsets> offsets) {
+        if (offsets.values().stream().anyMatch(LogOffsets::hasOpenTransaction)) {
+            // It hides the later commits of other tasks.
+            throw new UnstableOffsetCommitException("MirrorMaker 2's offset topic has an open transaction");
+        }
         StoredProgress progress = new StoredProgress(originSite);
         KafkaConsumer<byte[], byte[]> consumer =
                 topics.createConsumer(List.copyOf(offsets.keySet()), IsolationLevel.READ_COMMITTED);
         try {
             long progressNanos = System.nanoTime();
-            // An open transaction hides the later commits of other tasks, so the last stable offset does not suffice.
+
             while (offsets.entrySet().stream()
                     .anyMatch(entry -> consumer.position(entry.getKey(), TIMEOUT)
                             < entry.getValue().endOffset())) {
                 if (System.nanoTime() - progressNanos > TIMEOUT.toNanos()) {
-                    throw new TimeoutException(
-                            "Cannot read MirrorMaker 2's offset topic to its end; a transaction may be open");
+                    throw new TimeoutException("Cannot read MirrorMaker 2's offset topic to its end");
                 }
                 for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
                     progress.applyRecord(record.key(), record.value());

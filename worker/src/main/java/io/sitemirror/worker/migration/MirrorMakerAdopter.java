@@ -114,7 +114,7 @@ public final class MirrorMakerAdopter implements CopyAdopter {
             return false;
         }
         return startNanos - observation.sinceNanos() >= MIN_IDLE_TIME.toNanos()
-                && logs.stream().allMatch(log -> log.stableOffset() == log.endOffset());
+                && logs.stream().noneMatch(LogOffsets::hasOpenTransaction);
     }
 
     private static Stream<TopicPartition> streamPartitions(Candidate candidate) {

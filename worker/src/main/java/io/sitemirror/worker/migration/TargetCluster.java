@@ -8,6 +8,10 @@ import org.apache.kafka.common.TopicPartition;
 interface TargetCluster {
     /** The offsets of one partition. {@code stableOffset} is below {@code endOffset} during a transaction. */
     record LogOffsets(long startOffset, long stableOffset, long endOffset) {
+        boolean hasOpenTransaction() {
+            return stableOffset < endOffset;
+        }
+
         boolean isEmpty() {
             return startOffset == endOffset;
         }

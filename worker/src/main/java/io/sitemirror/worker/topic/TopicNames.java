@@ -34,7 +34,7 @@ public final class TopicNames {
             return Optional.of(new Exclusion("it is an internal topic", true));
         }
         if (MIRROR_MAKER_STATE_TOPIC.matcher(name).matches()
-                || (config.migration().adoptTopics() && name.equals("heartbeats"))) {
+                || (config.migration().isEnabled() && name.equals("heartbeats"))) {
             return Optional.of(new Exclusion("it belongs to MirrorMaker 2", true));
         }
         if (config.getOtherSites(site).stream().noneMatch(target -> config.hasFlow(site, target, name))) {
