@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class HostInventoryTest {
+class HostInventoryIT {
     private static final String HOSTS = """
             north controller n1
             North  Broker n1 n2 # first rack
