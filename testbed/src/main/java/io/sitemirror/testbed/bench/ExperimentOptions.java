@@ -7,6 +7,8 @@ import io.sitemirror.testbed.launcher.TestbedOptions;
 import io.sitemirror.testbed.load.LoadOptions;
 import io.sitemirror.testbed.shaper.LinkShape;
 import io.sitemirror.worker.config.BitRate;
+import java.util.HashMap;
+import java.util.Map;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,6 +79,9 @@ public final class ExperimentOptions {
             description = "JVM option for every worker, such as a profiler. Repeatable.")
     List<String> workerJvmOptions = new ArrayList<>();
 
+@Option(names = "--broker-property", paramLabel = "NAME=VALUE", description = "Property of every broker. Repeatable.")
+Map<String, String> brokerProperties = new HashMap<>();
+
     @Option(
             names = "--mm2-checkpoint-tasks",
             paramLabel = "N",
@@ -134,7 +139,8 @@ public final class ExperimentOptions {
                 .basePort(basePort)
                 .jvmProfile(profile)
                 .workerYaml(workerYaml);
-        workerJvmOptions.forEach(option -> builder.jvmOption(Role.WORKER, option));
+        brokerProperties.forEach(builder::brokerProperty);
+workerJvmOptions.forEach(option -> builder.jvmOption(Role.WORKER, option));
         if (checkpointTaskCount != null) {
             builder.checkpointTaskCount(checkpointTaskCount);
         }
