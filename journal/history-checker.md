@@ -15,7 +15,7 @@ Sizes of rejected options are calculated, not measured.
 | Is a copy unchanged? | A stored digest per record: 1 GB, and a search after each mismatch. | The payload carries partition, sequence and a CRC-32C of the whole record. The state is one cursor per reader and partition. |
 | What does an offset mean? | The origin header: the replicator would be checked against its own claim. | A run-length map from offset to sequence, built by the checker's readers. Positions are compared as record counts, which covers all 18 cases alike. |
 | Which gaps may compaction cause? | Tracking the latest record of every key. | Even sequences have unique keys and must survive. Positions count only those, so an error of one overwritten record is invisible. |
-| When did a position arrive? | Tailing `__consumer_offsets`: not what a client sees. Full `OffsetFetch` sweeps: 0.9 s each, against a 2 s target. | Fetch a group 0.3 s after its commit and until it has arrived; fetch idle groups every 6 s. |
+| When did a position arrive? | Tailing `__consumer_offsets`: not what a client sees. Full `OffsetFetch` sweeps: 0.9 s each, against a 2 s target. | Fetch a group 0.6 s after its commit and until it has arrived; fetch idle groups every 6 s. |
 | How old is a clamped position? | Reading the replicator's checkpoint topic. | Age runs from the time the position could first have been higher. This also requires clamped positions to advance, but cannot see whether the unclamped value is durable. |
 | Is a position past the end? | Comparing with the reader's offset: the reader lags, and the copy catches up meanwhile. | `ListOffsets` directly after any `OffsetFetch` that returns a position beyond the reader. |
 | What do checkpoints cost on an encrypted link? | Subtracting runs with and without groups: 2 Mbit/s is lost in the noise of 60. | Groups fall 14 s behind, producers pause, and the link is measured while the groups catch up. |

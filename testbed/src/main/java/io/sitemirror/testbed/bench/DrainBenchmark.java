@@ -24,6 +24,7 @@ final class DrainBenchmark extends Benchmark {
 
     @Override
     void measure(Experiment experiment, Report report) throws InterruptedException {
+        experiment.getWorkload().setPreciseLag(true);
         Measurement filling = new Measurement(experiment);
         Outage outage = runHarborOutage(experiment, outageDuration);
         experiment.getWorkload().setProducersPaused(true);

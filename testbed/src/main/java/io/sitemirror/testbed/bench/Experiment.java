@@ -25,6 +25,9 @@ public final class Experiment {
     /** A copy is current if it lacks no record older than this. */
     private static final int CURRENT_LAG_MS = 1_000;
 
+    /** Lag is sampled precisely once the total backlog is below this many seconds of one flow. */
+    private static final int PRECISE_LAG_BACKLOG_S = 60;
+
     private static final int POLL_INTERVAL_MS = 20;
     private static final int RECOVERY_PROGRESS_TIMEOUT_MS = 120_000;
     private static final Duration MOVE_TIMEOUT = Duration.ofMinutes(2);
@@ -131,7 +134,7 @@ public final class Experiment {
         workload.startRecords();
         report.put("remote_topics_ready_s", (getTimeMs() - startMs) / 1e3);
         monitor.start();
-        runFor(Duration.ofMillis(3L * CURRENT_LAG_MS));
+        runFor(Duration.ofMillis(4L * CURRENT_LAG_MS));
         waitUntilCopiesAreCurrent();
         printStep(String.format(Locale.ROOT, "Starting %,d consumer groups", options.load.getGroupCount()));
         workload.startGroups();
@@ -159,6 +162,15 @@ public final class Experiment {
 
     /** Waits, while the backlog keeps shrinking, until every copy is within 1 s of its origin; returns that time. */
     public int waitUntilCopiesAreCurrent() throws InterruptedException {
+        boolean precise = workload.isLagPrecise();
+        try {
+            return waitForLowLag();
+        } finally {
+            workload.setPreciseLag(precise);
+        }
+    }
+
+    private int waitForLowLag() throws InterruptedException {
         int startMs = getTimeMs();
         LagSample lowest = new LagSample(startMs, Long.MAX_VALUE, 0, 0);
         while (true) {
@@ -169,6 +181,9 @@ public final class Experiment {
             }
             if (sample.maxLagMs() <= CURRENT_LAG_MS) {
                 return sample.timeMs();
+            }
+            if (sample.backlog() < PRECISE_LAG_BACKLOG_S * options.load.getRecordRate()) {
+                workload.setPreciseLag(true);
             }
             if (sample.backlog() < lowest.backlog()) {
                 lowest = sample;

@@ -7,12 +7,12 @@ import io.sitemirror.testbed.launcher.TestbedOptions;
 import io.sitemirror.testbed.load.LoadOptions;
 import io.sitemirror.testbed.shaper.LinkShape;
 import io.sitemirror.worker.config.BitRate;
-import java.util.HashMap;
-import java.util.Map;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +79,11 @@ public final class ExperimentOptions {
             description = "JVM option for every worker, such as a profiler. Repeatable.")
     List<String> workerJvmOptions = new ArrayList<>();
 
-@Option(names = "--broker-property", paramLabel = "NAME=VALUE", description = "Property of every broker. Repeatable.")
-Map<String, String> brokerProperties = new HashMap<>();
+    @Option(
+            names = "--broker-property",
+            paramLabel = "NAME=VALUE",
+            description = "Property of every broker. Repeatable.")
+    Map<String, String> brokerProperties = new HashMap<>();
 
     @Option(
             names = "--mm2-checkpoint-tasks",
@@ -139,8 +142,14 @@ Map<String, String> brokerProperties = new HashMap<>();
                 .basePort(basePort)
                 .jvmProfile(profile)
                 .workerYaml(workerYaml);
+        if (profile == JvmProfile.BENCHMARK) {
+            // One broker does the work of 40. With the defaults, small requests wait behind large fetch responses.
+            builder.brokerProperty("num.network.threads", "8")
+                    .brokerProperty("socket.send.buffer.bytes", "-1")
+                    .brokerProperty("socket.receive.buffer.bytes", "-1");
+        }
         brokerProperties.forEach(builder::brokerProperty);
-workerJvmOptions.forEach(option -> builder.jvmOption(Role.WORKER, option));
+        workerJvmOptions.forEach(option -> builder.jvmOption(Role.WORKER, option));
         if (checkpointTaskCount != null) {
             builder.checkpointTaskCount(checkpointTaskCount);
         }

@@ -61,6 +61,7 @@ final class RecoveryBenchmark extends Benchmark {
     @Override
     void measure(Experiment experiment, Report report) throws InterruptedException, IOException {
         experiment.getWorkload().startLagProbes();
+        experiment.getWorkload().setPreciseLag(outageDuration.compareTo(LOAD_PERIOD) < 0);
         Measurement total = new Measurement(experiment);
         Outage outage = runHarborOutage(experiment, outageDuration);
         long backlog = experiment.getLastSample().backlog();

@@ -35,6 +35,8 @@ final class TakeoverBenchmark extends Benchmark {
     void measure(Experiment experiment, Report report) throws InterruptedException {
         Testbed testbed = experiment.getTestbed();
         HistoryChecker checker = experiment.getChecker();
+        experiment.getWorkload().setPreciseLag(true);
+        experiment.runFor(STALL_DETECTION);
         Measurement total = new Measurement(experiment);
 
         MeasurementWindow window = checker.startWindow();

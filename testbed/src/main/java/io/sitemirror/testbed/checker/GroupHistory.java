@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 public final class GroupHistory {
     public static final int ABSENT = PositionHistory.ABSENT;
 
+    private static final int FIRST_OBSERVATION_DELAY_MS = 600;
     private static final int MIN_OBSERVATION_INTERVAL_MS = 300;
     private static final int MAX_OBSERVATION_INTERVAL_MS = 1_000;
     private static final int IDLE_OBSERVATION_INTERVAL_MS = 6_000;
@@ -77,8 +78,12 @@ public final class GroupHistory {
             }
         }
         lastAcknowledgementMs = nowMs;
+        scheduleObservations(nowMs);
+    }
+
+    void scheduleObservations(int nowMs) {
         for (int target = 0; target < nextObservationsMs.length(); target++) {
-            nextObservationsMs.accumulateAndGet(target, nowMs + MIN_OBSERVATION_INTERVAL_MS, Math::min);
+            nextObservationsMs.accumulateAndGet(target, nowMs + FIRST_OBSERVATION_DELAY_MS, Math::min);
         }
     }
 
@@ -97,11 +102,15 @@ public final class GroupHistory {
             positions[index].recordObservation(target, offsets[index], connectedSinceMs, nowMs);
         }
         int intervalMs = IDLE_OBSERVATION_INTERVAL_MS;
-        if (countPending(target) > 0) {
-            boolean recent = nowMs - lastAcknowledgementMs < 2 * MAX_OBSERVATION_INTERVAL_MS;
-            intervalMs = recent && connectedSinceMs != OutageLog.NEVER
-                    ? MIN_OBSERVATION_INTERVAL_MS
-                    : MAX_OBSERVATION_INTERVAL_MS;
+        boolean recent = nowMs - lastAcknowledgementMs < 2 * MAX_OBSERVATION_INTERVAL_MS;
+        for (PositionHistory position : positions) {
+            if (connectedSinceMs != OutageLog.NEVER && position.isPending(target)) {
+                intervalMs = Math.min(
+                        intervalMs,
+                        recent && position.isOnlyLastCommitPending(target)
+                                ? MIN_OBSERVATION_INTERVAL_MS
+                                : MAX_OBSERVATION_INTERVAL_MS);
+            }
         }
         nextObservationsMs.set(target, nowMs + intervalMs);
     }

@@ -95,6 +95,7 @@ public final class HistoryChecker {
     public void endOutage(OutageLog.Kind kind, int site, int nowMs) {
         markDelayedRecords(site);
         run.outages.end(kind, site, nowMs);
+        groups.forEach(group -> group.scheduleObservations(nowMs));
     }
 
     /** Records what a reader received from {@code partition}, or from its copy at {@code site}. */

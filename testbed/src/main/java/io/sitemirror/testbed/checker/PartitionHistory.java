@@ -21,6 +21,7 @@ public final class PartitionHistory {
     private final boolean compacted;
     private final TopicPartition[] topicPartitions;
     private final SiteLog[] logs;
+    private final int[] readTimesMs;
     private final IntArrayList acknowledgementTimesMs = new IntArrayList();
     private int acknowledgedCount;
     private long lastAcknowledgedOffset = -1;
@@ -37,6 +38,8 @@ public final class PartitionHistory {
         topicPartitions[origin] = partition;
         logs = new SiteLog[topicPartitions.length];
         Arrays.setAll(logs, site -> new SiteLog(compacted));
+        readTimesMs = new int[logs.length];
+        Arrays.fill(readTimesMs, OutageLog.NEVER);
     }
 
     public int getId() {
@@ -84,6 +87,11 @@ public final class PartitionHistory {
     /** Records that the {@code read_committed} reader has passed everything below {@code offset}. */
     public synchronized void recordReadOffset(int site, long offset) {
         logs[site].advanceReadOffset(offset);
+    }
+
+    /** Records that the {@code read_committed} reader has everything that {@code site} held at {@code timeMs}. */
+    public synchronized void recordReadTime(int site, int timeMs) {
+        readTimesMs[site] = timeMs;
     }
 
     /** Records the copy lag of a record that a low-latency reader received. */
@@ -170,9 +178,9 @@ public final class PartitionHistory {
         return Math.max(0, acknowledgedCount - logs[site].getEndSequence());
     }
 
-    /** Returns the age of the oldest saved record that {@code site} lacks. */
+    /** Returns the age of the oldest saved record that {@code site} lacked when it was last read. */
     synchronized int getLagMs(int site, int nowMs) {
-        return getAgeMs(logs[site].getEndSequence(), nowMs);
+        return getAgeMs(logs[site].getEndSequence(), Math.min(nowMs, readTimesMs[site]));
     }
 
     synchronized int markDelayedRecords(int site) {

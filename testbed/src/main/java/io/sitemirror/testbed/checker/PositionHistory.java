@@ -45,6 +45,7 @@ final class PositionHistory {
     private final List<Commit> commits = new ArrayList<>(MIN_COMMIT_COUNT + 1);
     private final long[] observedOffsets;
     private final int[] observedCounts;
+    private final int[] observedSinceMs;
     private int exactSiteMask;
     private int highestCount;
 
@@ -54,6 +55,7 @@ final class PositionHistory {
         this.partition = partition;
         observedOffsets = new long[run.sites.size()];
         observedCounts = new int[run.sites.size()];
+        observedSinceMs = new int[run.sites.size()];
         Arrays.fill(observedOffsets, ABSENT);
         Arrays.fill(observedCounts, ABSENT);
     }
@@ -84,17 +86,19 @@ final class PositionHistory {
     }
 
     void recordObservation(int site, long offset, int connectedSinceMs, int nowMs) {
-        int previousCount = observedCounts[site];
+        if (offset == observedOffsets[site] && (exactSiteMask & (1 << site)) != 0 && !isPending(site)) {
+            return;
+        }
+        // The reader may have reached the previous offset only since it was observed.
+        int previousCount =
+                observedOffsets[site] == ABSENT ? ABSENT : partition.getRecordCountAt(site, observedOffsets[site]);
+        resolveCommits(site, previousCount, connectedSinceMs, observedSinceMs[site]);
         // Read before the count, which is only a lower bound until the reader has reached the offset.
         boolean countExact = offset != ABSENT && offset <= partition.getReadOffset(site);
         updateObservedOffset(site, offset, nowMs);
         int recordCount = observedCounts[site];
         checkAge(site, Math.min(previousCount, recordCount), connectedSinceMs, nowMs);
-        for (Commit commit : commits) {
-            if (commit.recordCount <= recordCount) {
-                resolveCommit(commit, site, connectedSinceMs, nowMs);
-            }
-        }
+        resolveCommits(site, recordCount, connectedSinceMs, nowMs);
         if (countExact && (exactSiteMask & (1 << site)) == 0) {
             measureTranslationError(site, recordCount, connectedSinceMs, nowMs);
         }
@@ -141,14 +145,16 @@ final class PositionHistory {
         return findFirstCommitAbove(observedCounts[site]) != null;
     }
 
+    /** Returns whether the position at {@code site} lacks only the last commit, and is below the end of the copy. */
+    boolean isOnlyLastCommitPending(int site) {
+        return findFirstCommitAbove(observedCounts[site]) == commits.get(commits.size() - 1)
+                && observedOffsets[site] < partition.getReadOffset(site);
+    }
+
     /** Counts the commits that never arrived at {@code site}, with their current age. */
     void finish(int site, int connectedSinceMs, int nowMs) {
         checkAge(site, observedCounts[site], connectedSinceMs, nowMs);
-        for (Commit commit : commits) {
-            if (commit.recordCount > observedCounts[site]) {
-                resolveCommit(commit, site, connectedSinceMs, nowMs);
-            }
-        }
+        resolveCommits(site, Integer.MAX_VALUE, connectedSinceMs, nowMs);
     }
 
     private void updateObservedOffset(int site, long offset, int nowMs) {
@@ -157,6 +163,7 @@ final class PositionHistory {
             return;
         }
         observedOffsets[site] = offset;
+        observedSinceMs[site] = nowMs;
         exactSiteMask &= ~(1 << site);
         if (offset == ABSENT) {
             reportMissing(site, nowMs);
@@ -194,6 +201,14 @@ final class PositionHistory {
                     1,
                     nowMs,
                     () -> describeStalePosition(site, recordCount, commit) + "; age " + ageMs + " ms");
+        }
+    }
+
+    private void resolveCommits(int site, int recordCount, int connectedSinceMs, int arrivalMs) {
+        for (Commit commit : commits) {
+            if (commit.recordCount <= recordCount) {
+                resolveCommit(commit, site, connectedSinceMs, arrivalMs);
+            }
         }
     }
 

@@ -28,6 +28,7 @@ final class LoadContext {
     volatile boolean finishing;
     volatile boolean producersPaused;
     volatile boolean readersPaused;
+    volatile boolean preciseLag;
     volatile boolean commitsPaused;
     volatile boolean processingDelaysRemoved;
     volatile int processingDelayMs;

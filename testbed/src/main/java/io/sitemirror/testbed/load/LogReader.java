@@ -22,27 +22,31 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Reads partitions of one site with a stock consumer, for the checker.
  *
- * <p>A consumer scans all its partitions after each socket read, and a broker for each fetch. The partitions are
- * therefore divided among several readers that fetch at intervals, and a separate reader measures lag on a sample of
- * partitions without waiting.
+ * <p>A consumer scans all its partitions after each socket read, so the partitions are divided among several readers.
+ * Client and broker pay for each partition that has data in a fetch, so these readers fetch at staggered intervals
+ * that grow with the partition count. A separate reader measures lag on a sample of partitions without waiting.
  */
 final class LogReader implements ClientTask {
     private static final int PROBED_PARTITIONS_PER_FLOW = 50;
     private static final int MAX_PARTITIONS_PER_READER = 600;
-    private static final int MAX_FETCH_BYTES = 4 << 20;
+    private static final int MAX_FETCH_BYTES = 16 << 20;
+    private static final int RECORD_OVERHEAD_BYTES = 130;
+    private static final int MIN_FETCH_INTERVAL_MS = 100;
+    private static final int MAX_FETCH_INTERVAL_MS = 1_000;
+    private static final int PARTITIONS_PER_INTERVAL_MS = 3;
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
     enum Mode {
-        COMMITTED(IsolationLevel.READ_COMMITTED, 100),
-        UNCOMMITTED(IsolationLevel.READ_UNCOMMITTED, 400),
+        COMMITTED(IsolationLevel.READ_COMMITTED, 1),
+        UNCOMMITTED(IsolationLevel.READ_UNCOMMITTED, 3),
         LAG_PROBE(IsolationLevel.READ_COMMITTED, 0);
 
         private final IsolationLevel isolation;
-        private final int fetchIntervalMs;
+        private final int intervalFactor;
 
-        Mode(IsolationLevel isolation, int fetchIntervalMs) {
+        Mode(IsolationLevel isolation, int intervalFactor) {
             this.isolation = isolation;
-            this.fetchIntervalMs = fetchIntervalMs;
+            this.intervalFactor = intervalFactor;
         }
     }
 
@@ -50,11 +54,21 @@ final class LogReader implements ClientTask {
     private final int site;
     private final Mode mode;
     private final Map<TopicPartition, PartitionHistory> partitions;
+    private final boolean hasCopies;
+    private final double phase;
 
-    private LogReader(LoadContext context, int site, Mode mode, List<PartitionHistory> selection) {
+    /** When the last poll ended and sent the fetch whose records the next poll returns. */
+    private int fetchMs;
+
+    /** The earliest time at which those records can have arrived. */
+    private int previousFetchMs;
+
+    private LogReader(LoadContext context, int site, Mode mode, List<PartitionHistory> selection, double phase) {
+        this.phase = phase;
         this.context = context;
         this.site = site;
         this.mode = mode;
+        hasCopies = selection.stream().anyMatch(partition -> partition.getOrigin() != site);
         partitions = selection.stream()
                 .collect(Collectors.toMap(partition -> partition.getTopicPartition(site), Function.identity()));
     }
@@ -71,7 +85,8 @@ final class LogReader implements ClientTask {
                     context,
                     site,
                     mode,
-                    selection.subList(start, Math.min(selection.size(), start + MAX_PARTITIONS_PER_READER))));
+                    selection.subList(start, Math.min(selection.size(), start + MAX_PARTITIONS_PER_READER)),
+                    (double) start / selection.size()));
         }
         return readers;
     }
@@ -99,11 +114,13 @@ final class LogReader implements ClientTask {
                     Thread.sleep(POLL_TIMEOUT.toMillis());
                     continue;
                 }
-                int startMs = context.clock.getTimeMs();
-                long byteCount = recordReads(consumer.poll(POLL_TIMEOUT));
-                int remainingMs = startMs + mode.fetchIntervalMs - context.clock.getTimeMs();
-                if (byteCount < MAX_FETCH_BYTES / 8 && remainingMs > 0) {
-                    Thread.sleep(remainingMs);
+                ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+                int nowMs = context.clock.getTimeMs();
+                boolean fetchFull = recordReads(records, nowMs) > MAX_FETCH_BYTES * 0.8;
+                previousFetchMs = fetchMs;
+                fetchMs = nowMs;
+                if (!fetchFull && mode != Mode.LAG_PROBE) {
+                    waitForNextFetch();
                 }
             }
         } finally {
@@ -111,16 +128,23 @@ final class LogReader implements ClientTask {
         }
     }
 
-    /** Returns the size of the records' values. */
-    private long recordReads(ConsumerRecords<byte[], byte[]> records) {
-        int nowMs = context.clock.getTimeMs();
+    private void waitForNextFetch() throws InterruptedException {
+        int scaledMs =
+                Math.min(MAX_FETCH_INTERVAL_MS, context.options.getPartitionCount() / PARTITIONS_PER_INTERVAL_MS);
+        boolean precise = context.preciseLag && mode == Mode.COMMITTED && hasCopies;
+        int intervalMs = mode.intervalFactor * Math.max(MIN_FETCH_INTERVAL_MS, precise ? 0 : scaledMs);
+        Thread.sleep(intervalMs - (context.clock.getTimeMs() + (long) (phase * intervalMs)) % intervalMs);
+    }
+
+    /** Returns the approximate size of the fetch response. */
+    private long recordReads(ConsumerRecords<byte[], byte[]> records, int nowMs) {
         long byteCount = 0;
         for (TopicPartition topicPartition : records.partitions()) {
             PartitionHistory partition = getPartition(topicPartition);
             for (ConsumerRecord<byte[], byte[]> record : records.records(topicPartition)) {
-                byteCount += record.serializedValueSize();
+                byteCount += record.serializedValueSize() + RECORD_OVERHEAD_BYTES;
                 if (mode != Mode.LAG_PROBE) {
-                    context.checker.recordRead(partition, site, mode.isolation, record, nowMs);
+                    context.checker.recordRead(partition, site, mode.isolation, record, previousFetchMs);
                     continue;
                 }
                 EventId id = EventId.readFrom(record);
@@ -133,6 +157,7 @@ final class LogReader implements ClientTask {
             records.nextOffsets()
                     .forEach((topicPartition, next) ->
                             getPartition(topicPartition).recordReadOffset(site, next.offset()));
+            partitions.values().forEach(partition -> partition.recordReadTime(site, fetchMs));
         }
         return byteCount;
     }

@@ -86,8 +86,12 @@ final class SiteProducer implements ClientTask {
         properties.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE);
         properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, Integer.MAX_VALUE);
         properties.put(ProducerConfig.METADATA_MAX_IDLE_CONFIG, Integer.MAX_VALUE);
-        // Every partition with an unsent record holds one batch buffer of 16 KiB.
-        properties.put(ProducerConfig.BUFFER_MEMORY_CONFIG, (32L << 20) + partitions.size() * (32L << 10));
+        // A request carries one batch per partition, so the default of 16 KiB would throttle the busiest partition.
+        properties.put(
+                ProducerConfig.BATCH_SIZE_CONFIG,
+                context.options.hasHotPartition() || partitions.size() <= 100 ? 256 << 10 : 64 << 10);
+        properties.put(ProducerConfig.BUFFER_MEMORY_CONFIG, 256L << 20);
+        properties.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 8 << 20);
         if (transactional) {
             properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, context.options.createName("producer", site));
             // The brokers' maximum, so that a transaction outlasts an outage of its site.

@@ -88,6 +88,15 @@ public final class Workload implements AutoCloseable {
         context.producersPaused = paused;
     }
 
+    /** Samples the lag of every copy each 100 ms instead of up to each second, at twice the CPU. */
+    public void setPreciseLag(boolean precise) {
+        context.preciseLag = precise;
+    }
+
+    public boolean isLagPrecise() {
+        return context.preciseLag;
+    }
+
     public void setCommitsPaused(boolean paused) {
         context.commitsPaused = paused;
     }
