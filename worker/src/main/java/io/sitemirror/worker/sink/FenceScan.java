@@ -8,6 +8,7 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
@@ -17,7 +18,7 @@ import org.apache.kafka.common.IsolationLevel;
  *
  * <ol>
  *   <li>Ask the leader for the log end. A marker for a log that it has not created yet can stall the coordinator.
- *   <li>Commit a marker of the primary ID.
+ *   <li>Commit a marker of the primary ID, unless the partition already has its epoch.
  *   <li>Read from the predecessor of the last copied batch up to that marker, in growing windows.
  *   <li>Commit and read a marker of each backfill ID that is still at epoch 0 in that range. If a part of the range is gone, do that for the backfill IDs of the most recent epochs.
  * </ol>
@@ -118,8 +119,31 @@ final class FenceScan extends LogScan {
                         scope.appender().getPartition().topicPartition(),
                         LogReader.LATEST_TIMESTAMP,
                         IsolationLevel.READ_UNCOMMITTED,
-                        this::commitPrimaryMarker,
+                        this::checkEpochIsUnused,
                         scope.onError()));
+    }
+
+    /** A coordinator that lost its log's tail issues epochs again. The marker of an equal epoch fences nobody, and that of a lower one is rejected, after which the coordinator never completes the transaction. */
+    private void checkEpochIsUnused(long endOffset) {
+        setRead(scope.context()
+                .reader()
+                .findProducerEpochs(
+                        scope.appender().getPartition().topicPartition(),
+                        epochs -> primaryWriter.awaitIdentity(() -> compareEpochs(epochs, endOffset), scope.onError()),
+                        scope.onError()));
+    }
+
+    private void compareEpochs(Map<Long, Integer> usedEpochs, long endOffset) {
+        if (isCancelled()) {
+            return;
+        }
+        ProducerIdentity identity = primaryWriter.getIdentity();
+        int usedEpoch = usedEpochs.getOrDefault(identity.producerId(), -1);
+        if (usedEpoch >= identity.epoch()) {
+            abort("already has producer epoch " + usedEpoch);
+        } else {
+            commitPrimaryMarker(endOffset);
+        }
     }
 
     private void commitPrimaryMarker(long endOffset) {
@@ -155,16 +179,19 @@ final class FenceScan extends LogScan {
                                 MAX_EPOCH_DISTANCE, primaryWriter.getIdentity().epoch())
                 && (mayBeDeleted || tail.hasUnfencedProducers())) {
             MarkerWriter writer = scope.generation().getBackfillWriter(epochDistance);
-            writer.awaitIdentity(() -> {
-                ProducerIdentity identity = writer.getIdentity();
-                // Obtaining epoch 0 here means that no generation has it.
-                if (tail.removeUnfencedProducer(identity.producerId()) || (mayBeDeleted && identity.epoch() > 0)) {
-                    if (writers.add(writer)) {
-                        selected.add(writer);
-                    }
-                }
-                selectBackfillWriters(epochDistance + 1, selected, lastChunk);
-            });
+            writer.awaitIdentity(
+                    () -> {
+                        ProducerIdentity identity = writer.getIdentity();
+                        // Obtaining epoch 0 here means that no generation has it.
+                        if (tail.removeUnfencedProducer(identity.producerId())
+                                || (mayBeDeleted && identity.epoch() > 0)) {
+                            if (writers.add(writer)) {
+                                selected.add(writer);
+                            }
+                        }
+                        selectBackfillWriters(epochDistance + 1, selected, lastChunk);
+                    },
+                    scope.onError());
         } else if (selected.isEmpty()) {
             onLogEnd(lastChunk);
         } else {

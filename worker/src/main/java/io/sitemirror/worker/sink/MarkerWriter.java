@@ -34,6 +34,7 @@ final class MarkerWriter {
 
     private final Set<Request> requests = new LinkedHashSet<>();
     private final List<Runnable> identityCallbacks = new ArrayList<>();
+    private final List<Consumer<KafkaException>> identityErrorListeners = new ArrayList<>();
     private final SinkContext context;
     private final String transactionalId;
     private final Consumer<String> onEpochLost;
@@ -50,6 +51,7 @@ final class MarkerWriter {
             identity = producer;
             identityCallbacks.forEach(Runnable::run);
             identityCallbacks.clear();
+            identityErrorListeners.clear();
         });
     }
 
@@ -59,8 +61,9 @@ final class MarkerWriter {
     }
 
     /** Runs {@code callback} when the identity is known, which may be inside this call. */
-    void awaitIdentity(Runnable callback) {
+    void awaitIdentity(Runnable callback, Consumer<KafkaException> onError) {
         if (identity == null) {
+            identityErrorListeners.add(onError);
             identityCallbacks.add(callback);
         } else {
             callback.run();
@@ -110,6 +113,7 @@ final class MarkerWriter {
     void close() {
         closed = true;
         requests.clear();
+        identityErrorListeners.clear();
     }
 
     private void initProducer(Consumer<ProducerIdentity> onSuccess) {
@@ -125,7 +129,8 @@ final class MarkerWriter {
         if (!busy && !requests.isEmpty()) {
             busy = true;
             context.producer()
-                    .refreshMetadata(() -> awaitIdentity(() -> addPartitions(List.copyOf(requests), Map.of())));
+                    .refreshMetadata(
+                            () -> awaitIdentity(() -> addPartitions(List.copyOf(requests), Map.of()), error -> {}));
         }
     }
 
@@ -184,6 +189,7 @@ final class MarkerWriter {
         KafkaException error =
                 new KafkaException("Transactional ID " + transactionalId + ": " + cause.getMessage(), cause);
         requests.forEach(request -> request.onError.accept(error));
+        identityErrorListeners.forEach(listener -> listener.accept(error));
     }
 
     private void scheduleRetry() {

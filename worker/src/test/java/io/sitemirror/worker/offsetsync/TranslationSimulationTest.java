@@ -9,6 +9,7 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.testing.Seeds;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.IsolationLevel;
@@ -49,6 +50,12 @@ class TranslationSimulationTest {
                 Consumer<Long> onResult,
                 Consumer<KafkaException> onError) {
             return delegate.listOffset(partition, timestampMs, isolation, onResult, onError);
+        }
+
+        @Override
+        public Cancellable findProducerEpochs(
+                TopicPartition partition, Consumer<Map<Long, Integer>> onResult, Consumer<KafkaException> onError) {
+            return delegate.findProducerEpochs(partition, onResult, onError);
         }
 
         @Override

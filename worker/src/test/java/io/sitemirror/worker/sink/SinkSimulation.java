@@ -109,8 +109,29 @@ final class SinkSimulation {
             }
             case 7 -> log.electLeader();
             case 8 -> log.truncate(log.getEndOffset() - random.nextInt(10));
+            case 9 -> {
+                if (random.nextInt(3) == 0) {
+                    losePower();
+                }
+            }
             default -> {}
         }
+    }
+
+    /** Every log loses an independent tail, including the coordinator's, and all workers restart. */
+    private void losePower() {
+        for (Worker worker : workers) {
+            worker.process().kill();
+            worker.task().close();
+        }
+        // Delayed requests arrive within this time; a real outage would discard them.
+        fixture.advanceMillis(6_000);
+        IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(fixture::getLog)
+                .forEach(log -> log.truncate(log.getEndOffset() - random.nextInt(10)));
+        fixture.cluster.getCoordinator().loseEpochs(random.nextInt(4));
+        workers.replaceAll(unused -> fixture.startWorker());
+        IntStream.range(0, SHARD_COUNT).forEach(this::assignShard);
     }
 
     private void reassignShardsOf(Worker worker) {

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.TransactionClient;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +94,45 @@ class TakeoverValidationTest {
         copyAndCrash(0, false);
 
         assertOnlyProblem(PartitionProblems.DUPLICATE_RECORDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void skipsEpochsThatTheCoordinatorIssuesAgainAfterAPowerLoss(int lostEpochCount) {
+        for (int takeover = 0; takeover < 4; takeover++) {
+            copyAndCrash(1, false);
+        }
+        fixture.cluster.getCoordinator().loseEpochs(lostEpochCount);
+
+        copyAndCrash(2, false);
+
+        fixture.assertCopiesComplete();
+    }
+
+    @Test
+    void reportsTransactionThatAPartitionBelowMinIsrBlocks() {
+        TransactionClient client = fixture.cluster.createTransactionClient(fixture.simulation);
+        log.setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
+        client.initProducer(
+                new ShardId(InMemoryOrigin.SITE, 0).getTransactionalId(),
+                Duration.ofSeconds(30),
+                producer -> client.addPartitions(
+                        producer, List.of(new TopicPartition(SinkFixture.COPY, 0)), rejections -> {}, error -> {}),
+                error -> {});
+        fixture.advanceMillis(100);
+        fixture.appendToAllPartitions(2);
+        fixture.startOwner();
+        fixture.advanceMillis(10_000);
+        assertThat(fixture.problems.getProblems())
+                .singleElement()
+                .extracting(Problem::fix)
+                .asString()
+                .contains("min.insync.replicas");
+
+        log.setHealth(SimulatedLog.Health.WRITABLE);
+        fixture.advanceMillis(3_000);
+
+        fixture.assertCopiesComplete();
     }
 
     /** Lets a new owner copy {@code recordCount} one-record batches. */

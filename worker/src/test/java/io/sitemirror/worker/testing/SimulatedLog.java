@@ -270,6 +270,12 @@ public final class SimulatedLog {
         return this;
     }
 
+    Map<Long, Integer> getProducerEpochs() {
+        Map<Long, Integer> epochs = new HashMap<>();
+        producers.forEach((producerId, state) -> epochs.put(producerId, (int) state.epoch));
+        return epochs;
+    }
+
     boolean isAborted(LogBatch batch) {
         return batch.kind() == LogBatch.Kind.TRANSACTIONAL
                 && getBatches(batch.lastOffset(), Integer.MAX_VALUE).stream()
@@ -295,7 +301,7 @@ public final class SimulatedLog {
         waiters.clear();
     }
 
-    private boolean isFenced(ProducerIdentity producer) {
+    boolean isFenced(ProducerIdentity producer) {
         ProducerState state = producers.get(producer.producerId());
         return state != null && state.epoch > producer.epoch();
     }

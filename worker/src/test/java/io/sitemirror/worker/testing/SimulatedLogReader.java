@@ -12,6 +12,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.IsolationLevel;
@@ -51,6 +52,12 @@ final class SimulatedLogReader implements LogReader {
             Consumer<Long> onResult,
             Consumer<KafkaException> onError) {
         return new Read<>(partition, log -> findOffset(log, timestampMs, isolation), onResult, onError).send();
+    }
+
+    @Override
+    public Cancellable findProducerEpochs(
+            TopicPartition partition, Consumer<Map<Long, Integer>> onResult, Consumer<KafkaException> onError) {
+        return new Read<>(partition, SimulatedLog::getProducerEpochs, onResult, onError).send();
     }
 
     @Override

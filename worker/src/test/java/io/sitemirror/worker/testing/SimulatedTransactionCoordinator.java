@@ -47,6 +47,17 @@ public final class SimulatedTransactionCoordinator {
         transactions.put(transactionalId, new Transaction(transactionalId, epoch));
     }
 
+    /** Loses up to {@code epochCount} epochs of each idle transactional ID, as an unflushed transaction log does. */
+    public void loseEpochs(int epochCount) {
+        for (Transaction transaction : transactions.values()) {
+            ProducerIdentity producer = transaction.producer;
+            if (transaction.partitions.isEmpty()) {
+                transaction.producer = new ProducerIdentity(producer.transactionalId(), producer.producerId(), (short)
+                        Math.max(0, producer.epoch() - epochCount));
+            }
+        }
+    }
+
     /** Sets the probability that a partition is leaderless just when its marker is due. */
     public void setMarkerLossProbability(double probability) {
         markerLossProbability = probability;
@@ -151,6 +162,10 @@ public final class SimulatedTransactionCoordinator {
                 SimulatedLog.Health health = log == null ? SimulatedLog.Health.LEADERLESS : log.getHealth();
                 if (health == SimulatedLog.Health.BELOW_MIN_ISR) {
                     log.awaitChange(() -> sendMarker(partition, identity, commit));
+                    return;
+                }
+                if (health == SimulatedLog.Health.WRITABLE && log.isFenced(identity)) {
+                    // The coordinator abandons the transaction without completing it.
                     return;
                 }
                 if (health == SimulatedLog.Health.WRITABLE

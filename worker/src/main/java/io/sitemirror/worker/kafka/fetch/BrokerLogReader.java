@@ -3,6 +3,7 @@ package io.sitemirror.worker.kafka.fetch;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -21,6 +22,7 @@ public final class BrokerLogReader implements LogReader {
     private final OffsetLookup offsetLookup;
     private final OffsetLookup committedOffsetLookup;
     private final EpochLookup epochLookup;
+    private final ProducerLookup producerLookup;
 
     /**
      * Creates a reader; any thread may do so.
@@ -31,6 +33,7 @@ public final class BrokerLogReader implements LogReader {
         context = new FetchContext(eventLoop, fetchInterval, LOOKUP_CONNECTION_INDEX + 1);
         offsetLookup = new OffsetLookup(context, LOOKUP_CONNECTION_INDEX, IsolationLevel.READ_UNCOMMITTED);
         committedOffsetLookup = new OffsetLookup(context, LOOKUP_CONNECTION_INDEX, IsolationLevel.READ_COMMITTED);
+        producerLookup = new ProducerLookup(context, LOOKUP_CONNECTION_INDEX);
         epochLookup = new EpochLookup(context, LOOKUP_CONNECTION_INDEX);
     }
 
@@ -51,6 +54,12 @@ public final class BrokerLogReader implements LogReader {
             Consumer<KafkaException> onError) {
         OffsetLookup lookup = isolation == IsolationLevel.READ_COMMITTED ? committedOffsetLookup : offsetLookup;
         return lookup.submitQuery(partition, timestampMs, onResult, onError);
+    }
+
+    @Override
+    public Cancellable findProducerEpochs(
+            TopicPartition partition, Consumer<Map<Long, Integer>> onResult, Consumer<KafkaException> onError) {
+        return producerLookup.submitQuery(partition, 0, onResult, onError);
     }
 
     @Override

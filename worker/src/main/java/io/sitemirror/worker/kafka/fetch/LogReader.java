@@ -1,6 +1,7 @@
 package io.sitemirror.worker.kafka.fetch;
 
 import io.sitemirror.worker.runtime.Cancellable;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -44,6 +45,10 @@ public interface LogReader {
             IsolationLevel isolation,
             Consumer<Long> onResult,
             Consumer<KafkaException> onError);
+
+    /** Looks up the epoch of each producer ID whose state the partition has (DescribeProducers). */
+    Cancellable findProducerEpochs(
+            TopicPartition partition, Consumer<Map<Long, Integer>> onResult, Consumer<KafkaException> onError);
 
     /**
      * Looks up where {@code leaderEpoch} ends (OffsetsForLeaderEpoch).
