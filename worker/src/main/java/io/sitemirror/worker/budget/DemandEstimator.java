@@ -25,8 +25,11 @@ final class DemandEstimator {
     private static final double MIN_BACKLOG_SECONDS = 0.1;
     private static final double MAX_UNUSED_FRACTION = 0.05;
 
-    /** For this long, TCP's slow start or the first fetches may keep a backlog from using its share. */
-    private static final double RAMP_UP_SECONDS = 0.8;
+    /** For this many samples, TCP's slow start or the first fetches may keep a backlog from using its share. */
+    private static final int RAMP_UP_SAMPLE_COUNT = 16;
+
+    /** A shorter interruption, such as a pause, ends before another worker could use the share. */
+    private static final int INTERRUPTION_SAMPLE_COUNT = 8;
 
     private static final double MIN_SATURATION_SECONDS = 0.14;
 
@@ -37,7 +40,7 @@ final class DemandEstimator {
     private double longArrivalRate;
     private double shortArrivalRate;
     private double usedRate;
-    private double backlogSeconds;
+    private int unlimitedSampleCount = RAMP_UP_SAMPLE_COUNT;
     private double saturatedSeconds;
 
     DemandEstimator(Pacer.Usage usage, long nowNanos) {
@@ -55,8 +58,15 @@ final class DemandEstimator {
                 < LARGE_BACKLOG_SECONDS * Math.max(usedRate, totalRate / 10.0)) {
             addArrivals(usedBytes + usage.backlogBytes() - previousUsage.backlogBytes(), seconds);
         }
-        backlogSeconds = usage.backlogBytes() > MIN_BACKLOG_SECONDS * usedRate ? backlogSeconds + seconds : 0;
+
         saturatedSeconds = unusedBytes <= usedBytes * MAX_UNUSED_FRACTION ? saturatedSeconds + seconds : 0;
+        if (usage.backlogBytes() <= MIN_BACKLOG_SECONDS * usedRate) {
+            unlimitedSampleCount = RAMP_UP_SAMPLE_COUNT;
+        } else if (saturatedSeconds >= MIN_SATURATION_SECONDS) {
+            unlimitedSampleCount = INTERRUPTION_SAMPLE_COUNT;
+        } else if (unlimitedSampleCount > 0) {
+            unlimitedSampleCount--;
+        }
         previousUsage = usage;
         previousNanos = nowNanos;
 
@@ -76,7 +86,7 @@ final class DemandEstimator {
     }
 
     private long getMaxRate(long totalRate) {
-        return backlogSeconds < RAMP_UP_SECONDS || saturatedSeconds >= MIN_SATURATION_SECONDS
+        return unlimitedSampleCount > 0
                 ? totalRate
                 : Math.min(totalRate, (long) (usedRate * UNSATURATED_GROWTH_FACTOR));
     }

@@ -58,13 +58,17 @@ final class LeaseGrantor {
         LeasePool pool = inbound ? inboundPool : outboundPool;
         Lease lease = pool.recordRequest(connection, request, nowNanos);
         pool.removeExpiredLeases(assignments, nowNanos);
-        boolean complete = pool.checkCompleteness(
-                inbound ? link.peers() : List.of(link.site()), assignments, predecessorEndNanos, nowNanos);
+        List<String> sites = inbound ? link.peers() : List.of(link.site());
+        boolean complete = pool.checkCompleteness(sites, assignments, predecessorEndNanos, nowNanos);
         long authorityEndNanos = getAuthorityEndNanos(link);
         if (nowNanos <= predecessorEndNanos || nowNanos >= authorityEndNanos) {
             lease.sendProbe(nowNanos);
         } else if (complete) {
-            pool.grantRates(BudgetSplit.getLeasableRate(link), lease, authorityEndNanos, nowNanos);
+            int workerCount = assignments.values().stream()
+                    .filter(assignment -> sites.contains(assignment.site()))
+                    .mapToInt(assignment -> assignment.workers().size())
+                    .sum();
+            pool.grantRates(BudgetSplit.getLeasableRate(link), workerCount, lease, authorityEndNanos, nowNanos);
         } else {
             lease.renewRate(authorityEndNanos, nowNanos);
         }

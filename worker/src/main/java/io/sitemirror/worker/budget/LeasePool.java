@@ -6,6 +6,7 @@ import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.proto.LeaseRequest;
 import java.net.ProtocolException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,16 +23,23 @@ final class LeasePool {
     /** Smaller changes, as a fraction of the total rate, wait for the holder's next request. */
     private static final double URGENT_CHANGE = 0.004;
 
+    /** After an outage, holders return within about this time of each other and learn the size of their backlogs. */
+    private static final long RETURN_NANOS = 350_000_000;
+
     private record HolderId(String site, long incarnation) {}
 
     private final Map<HolderId, Lease> leases = new LinkedHashMap<>();
     private long unanimousSinceNanos = Long.MAX_VALUE;
+    private long returnNanos;
     private boolean complete;
 
     Lease recordRequest(Connection connection, LeaseRequest request, long nowNanos) throws ProtocolException {
         HolderId id = new HolderId(connection.getPeerSite(), request.getIncarnation());
         if (leases.size() >= MAX_LEASES && !leases.containsKey(id)) {
             throw new ProtocolException("more than " + MAX_LEASES + " workers request a lease");
+        }
+        if (leases.values().stream().allMatch(other -> other.isExpired(nowNanos))) {
+            returnNanos = nowNanos;
         }
         Lease lease = leases.computeIfAbsent(id, key -> new Lease(connection, request, nowNanos));
         lease.onRequest(connection, request, nowNanos);
@@ -84,8 +92,8 @@ final class LeasePool {
         return complete;
     }
 
-    /** Moves the rates towards their fair shares, answers {@code requester}, and tells others of large changes. */
-    void grantRates(long totalRate, Lease requester, long authorityEndNanos, long nowNanos) {
+    /** Moves the rates towards their fair shares, answers {@code requester}, and tells others of large changes. Right after an outage, each of the {@code workerCount} workers gets an equal share, because taking one back costs a round trip. */
+    void grantRates(long totalRate, int workerCount, Lease requester, long authorityEndNanos, long nowNanos) {
         List<Lease> responsiveLeases = new ArrayList<>();
         long allocatableRate = totalRate;
         long freeRate = totalRate;
@@ -100,6 +108,9 @@ final class LeasePool {
         long[] shares = ShareAllocator.allocateShares(
                 Math.max(0, allocatableRate),
                 responsiveLeases.stream().map(Lease::getDemand).toList());
+        if (nowNanos - returnNanos < RETURN_NANOS) {
+            Arrays.fill(shares, totalRate / Math.max(workerCount, leases.size()));
+        }
         for (int index = 0; index < shares.length; index++) {
             Lease lease = responsiveLeases.get(index);
             long committedRate = lease.getCommittedRate();
@@ -114,6 +125,6 @@ final class LeasePool {
     }
 
     private static boolean isUrgentChange(long oldRate, long newRate, long totalRate) {
-        return Math.abs(newRate - oldRate) > Math.max(totalRate * URGENT_CHANGE, oldRate / 10.0);
+        return Math.abs(newRate - oldRate) > Math.max(totalRate * URGENT_CHANGE, oldRate / 20.0);
     }
 }

@@ -11,6 +11,7 @@ import io.sitemirror.worker.http.HttpEndpoints;
 import io.sitemirror.worker.http.StatusService;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.link.netty.NettyTransport;
+import io.sitemirror.worker.link.striping.StripedTransport;
 import io.sitemirror.worker.migration.CompatibilityTopics;
 import io.sitemirror.worker.migration.MirrorMakerAdopter;
 import io.sitemirror.worker.offsetsync.OffsetSyncs;
@@ -85,9 +86,10 @@ final class Worker {
                 new MirrorMakerAdopter(admin, clients),
                 problems));
         OffsetSyncs offsetSyncs = register(OffsetSyncs.start(clients, internalTopics, catalog, problems));
-        register(SourceService.start(site, config, clients, transport, catalog, problems));
+        StripedTransport dataTransport = new StripedTransport(transport);
+        register(SourceService.start(site, config, clients, dataTransport, catalog, problems));
         Sink sink = register(Sink.start(
-                site, config, clients, transport, membership, catalog, offsetSyncs::createRecorder, problems));
+                site, config, clients, dataTransport, membership, catalog, offsetSyncs::createRecorder, problems));
         CheckpointService checkpoints = register(CheckpointService.start(
                 site,
                 config,

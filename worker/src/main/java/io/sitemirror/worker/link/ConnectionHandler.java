@@ -5,8 +5,8 @@ import java.io.IOException;
 
 /** Receives the events of one connection. */
 public interface ConnectionHandler {
-    /** Called periodically during a handshake that the peer has answered or that waits for this worker's budget. */
-    default void onHandshakePending() {}
+    /** A dialed connection has reached {@code stage}. A transport need not report any stage. */
+    default void onHandshakeStage(HandshakeStage stage) {}
 
     /** Both ends are authenticated. */
     default void onOpen() {}

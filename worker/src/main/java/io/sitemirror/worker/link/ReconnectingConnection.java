@@ -20,12 +20,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Attempts overlap, because one that began during an outage waits for TCP's exponential back-off. The first to open
  * becomes the session, so a server may accept connections that close without a message. The oldest attempt runs until
- * the transport's timeout, so that a slow handshake completes too. No attempt starts while another one is known to wait for
- * the budget or for a reachable peer, because the attempts would share the bandwidth and none would complete.
+ * the transport's timeout, so that a slow handshake completes too. Attempts become rarer as one makes progress, so that their handshakes do not compete for a small reserve.
+ *
+ * <p>If the peer accepted the previous session, the next one starts a round trip before the peer accepts it. A peer that
+ * now refuses causes one short session.
  */
 public final class ReconnectingConnection implements Connection {
-    private static final Duration ATTEMPT_INTERVAL = Duration.ofMillis(250);
-    private static final int MAX_PENDING_ATTEMPTS = 4;
+    private static final Duration UNANSWERED_INTERVAL = Duration.ofMillis(100);
+    private static final Duration FAILURE_INTERVAL = Duration.ofMillis(250);
+    private static final Duration CONNECTED_INTERVAL = Duration.ofMillis(500);
+    private static final int MAX_PENDING_ATTEMPTS = 8;
 
     private final List<Attempt> pendingAttempts = new ArrayList<>();
     private final Function<ConnectionHandler, Connection> dialer;
@@ -34,6 +38,7 @@ public final class ReconnectingConnection implements Connection {
     private final ConnectionHandler handler;
     private Cancellable attemptTimer;
     private long lastAttemptNanos;
+    private boolean lastSessionAccepted;
     private @Nullable Connection session;
     private @Nullable Throwable lastFailure;
 
@@ -107,7 +112,7 @@ public final class ReconnectingConnection implements Connection {
             pendingAttempts.remove(1).connection.close();
         }
         lastAttemptNanos = scheduler.getNanoTime();
-        attemptTimer = scheduler.schedule(ATTEMPT_INTERVAL, this::startAttempt);
+        scheduleAttempt(UNANSWERED_INTERVAL);
         pendingAttempts.add(new Attempt());
     }
 
@@ -119,24 +124,50 @@ public final class ReconnectingConnection implements Connection {
 
     private void endSession() {
         session = null;
-        Duration delay = ATTEMPT_INTERVAL.minusNanos(scheduler.getNanoTime() - lastAttemptNanos);
+        scheduleAttempt(FAILURE_INTERVAL);
+    }
+
+    /** Moves the next attempt to {@code interval} after the start of the last one. */
+    private void scheduleAttempt(Duration interval) {
+        attemptTimer.cancel();
+        Duration delay = interval.minusNanos(scheduler.getNanoTime() - lastAttemptNanos);
         attemptTimer = scheduler.schedule(delay.isNegative() ? Duration.ZERO : delay, this::startAttempt);
     }
 
     private final class Attempt implements ConnectionHandler {
         private final Connection connection = dialer.apply(this);
 
+        private boolean started;
+
         @Override
-        public void onHandshakePending() {
-            attemptTimer.cancel();
-            attemptTimer =
-                    scheduler.schedule(ATTEMPT_INTERVAL.multipliedBy(2), ReconnectingConnection.this::startAttempt);
+        public void onHandshakeStage(HandshakeStage stage) {
+            if (stage == HandshakeStage.CONNECTED || stage == HandshakeStage.WAITING_FOR_BUDGET) {
+                scheduleAttempt(CONNECTED_INTERVAL.plusNanos(scheduler.getNanoTime() - lastAttemptNanos));
+            } else if (stage == HandshakeStage.ANSWERED) {
+                cancelOtherAttempts();
+                pendingAttempts.add(this);
+            } else if (lastSessionAccepted) {
+                lastSessionAccepted = false;
+                startSession();
+            }
         }
 
         @Override
         public void onOpen() {
+            lastSessionAccepted = true;
+            if (!started) {
+                startSession();
+            }
+        }
+
+        private void cancelOtherAttempts() {
             pendingAttempts.remove(this);
             cancelAttempts();
+        }
+
+        private void startSession() {
+            cancelOtherAttempts();
+            started = true;
             session = connection;
             lastFailure = null;
             handler.onOpen();
@@ -158,6 +189,8 @@ public final class ReconnectingConnection implements Connection {
             if (!pendingAttempts.remove(this)) {
                 endSession();
                 handler.onClose(cause);
+            } else if (pendingAttempts.isEmpty()) {
+                scheduleAttempt(FAILURE_INTERVAL);
             }
         }
     }

@@ -61,7 +61,7 @@ class ReconnectingConnectionTest {
         assertThat(connection.getLastFailure()).isInstanceOf(SocketTimeoutException.class);
 
         network.healAll();
-        simulation.advanceTime(ofMillis(250 + 180));
+        simulation.advanceTime(ofMillis(100 + 180));
 
         assertThat(clientEvents).containsExactly("open", "close", "open");
         assertThat(serverEvents).doesNotContain("message");

@@ -18,6 +18,7 @@ final class FrameReceiver {
     private long confirmedOffset;
     private long lastFrameNanos = System.nanoTime();
     private long lastReceiptNanos = lastFrameNanos;
+    private long reportedPauseNanos;
     private boolean receiptScheduled;
 
     FrameReceiver(Channel channel, FrameSender sender, NettyConnection connection) {
@@ -33,7 +34,7 @@ final class FrameReceiver {
             scheduleReceiptIfDue();
             appendPayload(payload, type == Frames.MESSAGE);
         } else if (type == Frames.RECEIPT && payload.readableBytes() == Frames.RECEIPT_SIZE) {
-            sender.onReceipt(payload.readLong(), TimeUnit.MICROSECONDS.toNanos(payload.readUnsignedInt()));
+            sender.onReceipt(payload.readLong(), readNanos(payload), readNanos(payload));
         } else {
             throw new ProtocolException("unexpected frame of type " + type + " and size " + payload.readableBytes());
         }
@@ -70,9 +71,14 @@ final class FrameReceiver {
         }
     }
 
-    void scheduleReceiptIfDue() {
+    boolean isSlowReceiptDue() {
+        return !receiptScheduled && receivedOffset - confirmedOffset >= DeliveryWindow.SLOW_RECEIPT_BYTES;
+    }
+
+    private void scheduleReceiptIfDue() {
         if (!receiptScheduled && receivedOffset - confirmedOffset >= DeliveryWindow.RECEIPT_BYTES) {
             receiptScheduled = true;
+            sender.onBulkTraffic();
             long delayNanos = lastReceiptNanos + DeliveryWindow.RECEIPT_INTERVAL_NANOS - System.nanoTime();
             channel.eventLoop().schedule(this::sendReceipt, Math.max(0, delayNanos), TimeUnit.NANOSECONDS);
         }
@@ -80,15 +86,27 @@ final class FrameReceiver {
 
     private ByteBuf createReceipt() {
         receiptScheduled = false;
-        lastReceiptNanos = System.nanoTime();
+        long intervalNanos = System.nanoTime() - lastReceiptNanos;
+        lastReceiptNanos += intervalNanos;
         // A worker whose lease does not cover its TCP acknowledgements confirms nothing new, which stops the peer.
         if (!sender.isDebtOverLimit()) {
             confirmedOffset = receivedOffset;
         }
-        long holdMicros = TimeUnit.NANOSECONDS.toMicros(lastReceiptNanos - lastFrameNanos);
+        long totalPauseNanos = sender.getTotalPauseNanos();
+        long pauseNanos = Math.min(intervalNanos, totalPauseNanos - reportedPauseNanos);
+        reportedPauseNanos = totalPauseNanos;
         ByteBuf frame = channel.alloc().ioBuffer(Frames.HEADER_SIZE + Frames.RECEIPT_SIZE);
         return Frames.writeHeader(frame, Frames.RECEIPT, Frames.RECEIPT_SIZE)
                 .writeLong(confirmedOffset)
-                .writeInt((int) Math.min(holdMicros, Integer.MAX_VALUE));
+                .writeInt(convertToMicros(lastReceiptNanos - lastFrameNanos))
+                .writeInt(convertToMicros(pauseNanos));
+    }
+
+    private static int convertToMicros(long nanos) {
+        return (int) Math.max(0, Math.min(TimeUnit.NANOSECONDS.toMicros(nanos), Integer.MAX_VALUE));
+    }
+
+    private static long readNanos(ByteBuf payload) {
+        return TimeUnit.MICROSECONDS.toNanos(payload.readUnsignedInt());
     }
 }

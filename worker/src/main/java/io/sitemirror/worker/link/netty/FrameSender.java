@@ -48,6 +48,7 @@ final class FrameSender implements PacedFlow {
     private double recentBytes;
 
     private long lastWriteNanos = System.nanoTime();
+    private long discountedPauseNanos;
     private boolean transmitting;
 
     /** False during the handshake, which has the priority of its lane. */
@@ -69,6 +70,7 @@ final class FrameSender implements PacedFlow {
     void setPacer(@Nullable Pacer newPacer) {
         leavePacer();
         pacer = newPacer;
+        discountedPauseNanos = getTotalPauseNanos();
         if (newPacer != null) {
             newPacer.addFlow(this);
         }
@@ -95,9 +97,20 @@ final class FrameSender implements PacedFlow {
         requestTransmission();
     }
 
-    void onReceipt(long offset, long holdNanos) throws ProtocolException {
+    void onReceipt(long offset, long holdNanos, long peerPauseNanos) throws ProtocolException {
+        discountPauses(peerPauseNanos);
         window.onReceipt(offset, holdNanos, System.nanoTime());
         requestTransmission();
+    }
+
+    void onBulkTraffic() {
+        if (pacer != null) {
+            pacer.getPauseDetector().onBulkTraffic();
+        }
+    }
+
+    long getTotalPauseNanos() {
+        return pacer == null ? 0 : pacer.getPauseDetector().getTotalPauseNanos();
     }
 
     boolean isDebtOverLimit() {
@@ -185,6 +198,7 @@ final class FrameSender implements PacedFlow {
 
     @Override
     public long sampleDelayedBytes() {
+        discountPauses(0);
         int previousCount = gate.getStatistics().retransmittedSegments();
         int unsentBytes = gate.sampleSocket();
         if (gate.getStatistics().retransmittedSegments() != previousCount) {
@@ -194,6 +208,14 @@ final class FrameSender implements PacedFlow {
             }
         }
         return Math.max(unsentBytes, window.getDelayedBytes(System.nanoTime()));
+    }
+
+    private void discountPauses(long peerPauseNanos) {
+        long localPauseNanos = getTotalPauseNanos() - discountedPauseNanos;
+        discountedPauseNanos += localPauseNanos;
+        if (pacer != null && localPauseNanos + peerPauseNanos > 0) {
+            pacer.discountDelayedBytes(window.onPause(localPauseNanos + peerPauseNanos, System.nanoTime()));
+        }
     }
 
     private void leavePacer() {
@@ -233,6 +255,9 @@ final class FrameSender implements PacedFlow {
         long nowNanos = System.nanoTime();
         recentBytes = recentBytes * Math.exp((lastWriteNanos - nowNanos) / RECENT_NANOS) + writtenBytes;
         lastWriteNanos = nowNanos;
+        if (recentBytes > MIN_QUEUE_LIMIT) {
+            onBulkTraffic();
+        }
         // A slow socket queues little, so that a message does not wait there while other sockets are free.
         long queueLimit = Math.min((long) recentBytes, MAX_QUEUE_LIMIT);
         if (pacer == null) {

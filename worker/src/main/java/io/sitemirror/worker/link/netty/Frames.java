@@ -18,14 +18,14 @@ final class Frames {
     /** A whole message, or its last part. */
     static final int MESSAGE = 3;
 
-    /** The message bytes received so far (8 bytes), and the microseconds since the last of them (4 bytes). */
+    /** The message bytes received so far (8 bytes), the microseconds since the last of them (4 bytes), and the microseconds for which the receiver has paused since its previous receipt (4 bytes). */
     static final int RECEIPT = 4;
 
     /** The last frame of its sender, with a reason in ASCII. The receiver closes the socket. */
     static final int CLOSE = 5;
 
     static final int HEADER_SIZE = 4;
-    static final int RECEIPT_SIZE = Long.BYTES + Integer.BYTES;
+    static final int RECEIPT_SIZE = Long.BYTES + 2 * Integer.BYTES;
 
     private static final int MAX_TEXT_LENGTH = 200;
 

@@ -3,6 +3,7 @@ package io.sitemirror.worker.link.netty;
 import io.netty.buffer.ByteBuf;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.HandshakeStage;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -103,8 +104,8 @@ final class NettyConnection implements Connection {
         dispatchEvent(() -> handler = factory.apply(this));
     }
 
-    void onHandshakePending() {
-        dispatchEvent(() -> getHandler().onHandshakePending());
+    void onHandshakeStage(HandshakeStage stage) {
+        dispatchEvent(() -> getHandler().onHandshakeStage(stage));
     }
 
     void onOpen() {

@@ -8,10 +8,10 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.sitemirror.worker.link.HandshakeStage;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.link.pacing.LinkPacers;
-import io.sitemirror.worker.link.pacing.WireSize;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -30,17 +30,22 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * HANDSHAKE: both preambles, then TLS, which must prove the site that the peer's preamble claims
  * AUTHENTICATED: the client sends OPEN, and the server answers with OPEN or CLOSE
+ * REFUSED: the server has answered with CLOSE, and drops the client's messages
  * OPEN: messages and receipts, until a CLOSE frame, a failure or the idle timeout
  * CLOSED
  * </pre>
  *
- * No message is sent or delivered before OPEN. Closing resets the socket and discards its buffers, so the side that
+ * No message is sent before AUTHENTICATED or delivered before OPEN. Closing resets the socket and discards its buffers, so the side that
  * sends CLOSE leaves that to its peer.
  */
 final class Session extends SimpleChannelInboundHandler<ByteBuf> {
     /** Timeouts count calls of {@link #checkTimeouts}, so that a pause of this process does not count against the peer. */
     static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
+    /** An upper bound of a client's preamble and TLS ClientHello on the wire. */
+    static final int FIRST_FLIGHT_SIZE = 1_800;
+
+    private static final long LATE_ANSWER_TICKS = 2;
     private static final long IDLE_TICKS = Transport.IDLE_TIMEOUT.dividedBy(TICK_INTERVAL);
     private static final long KEEP_ALIVE_TICKS = 3;
     private static final long HANDSHAKE_TICKS = Duration.ofSeconds(10).dividedBy(TICK_INTERVAL);
@@ -59,6 +64,7 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
     private enum State {
         HANDSHAKE,
         AUTHENTICATED,
+        REFUSED,
         OPEN,
         CLOSED
     }
@@ -108,13 +114,9 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
         return client;
     }
 
-    /** Charges the SYN and its first retransmission, which are sent even if the connection never opens. */
-    void chargeConnectionAttempt() {
-        sender.chargeBytes(2L * WireSize.HEADER_SIZE);
-    }
-
     void startClientHandshake(@Nullable TlsCredentials credentials) {
         client = true;
+        connection.onHandshakeStage(HandshakeStage.CONNECTED);
         channel.pipeline().addLast(new PreambleDecoder(this::checkPreamble));
         startHandshake(credentials);
     }
@@ -143,10 +145,12 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     void sendMessage(ByteBuf message) {
-        switch (state) {
-            case HANDSHAKE, AUTHENTICATED -> earlyMessages.add(message);
-            case OPEN -> sender.sendMessage(message);
-            case CLOSED -> message.release();
+        if (state == State.CLOSED) {
+            message.release();
+        } else if (state == State.HANDSHAKE || (state == State.AUTHENTICATED && !earlyMessages.isEmpty())) {
+            earlyMessages.add(message);
+        } else {
+            sender.sendMessage(message);
         }
     }
 
@@ -190,12 +194,10 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
             abort(new SocketTimeoutException("nothing received for " + Transport.IDLE_TIMEOUT.toMillis() + " ms"));
         } else if (--remainingTicks <= 0) {
             abort(new SocketTimeoutException(closeRequested ? "closing timed out" : "the handshake timed out"));
-        } else if (state == State.OPEN && ticksSinceSend >= KEEP_ALIVE_TICKS) {
+        } else if (state == State.OPEN && (ticksSinceSend >= KEEP_ALIVE_TICKS || receiver.isSlowReceiptDue())) {
             receiver.sendReceipt();
-        } else if (state == State.OPEN) {
-            receiver.scheduleReceiptIfDue();
-        } else if (client && (peerPreamble != null || sender.getGate().getHeldBytes() > 0)) {
-            connection.onHandshakePending();
+        } else if (client && peerPreamble == null && sender.getGate().getHeldBytes() > 0) {
+            connection.onHandshakeStage(HandshakeStage.WAITING_FOR_BUDGET);
         }
     }
 
@@ -211,7 +213,7 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
             updateAutoRead();
         } else if (state == State.AUTHENTICATED && type == Frames.OPEN) {
             onOpenFrame(payload);
-        } else if (state != State.CLOSED) {
+        } else if (state != State.CLOSED && state != State.REFUSED) {
             throw new ProtocolException("unexpected frame of type " + type + " in state " + state);
         }
     }
@@ -259,6 +261,13 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
                     "expected a worker of site '" + getPeerSite() + "', found '" + preamble.site() + "'");
         }
         peerPreamble = preamble;
+        if (client) {
+            connection.onHandshakeStage(HandshakeStage.ANSWERED);
+        }
+        if (ticksSinceReceive >= LATE_ANSWER_TICKS) {
+            // The first flight has waited in the path, and crossed the link only now.
+            sender.chargeBytes(FIRST_FLIGHT_SIZE);
+        }
         if (!localPreamble.tlsEnabled()) {
             onAuthenticated();
         }
@@ -269,6 +278,7 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
             state = State.AUTHENTICATED;
             if (client) {
                 sendOpenFrame();
+                connection.onHandshakeStage(HandshakeStage.AUTHENTICATED);
             }
         }
     }
@@ -282,6 +292,7 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
             throw new ProtocolException("the OPEN frame differs from the preamble");
         }
         if (!client && !observer.acceptConnection(localPreamble.service(), connection)) {
+            state = State.REFUSED;
             sender.sendClose("service " + localPreamble.service() + " is not running");
             return;
         }

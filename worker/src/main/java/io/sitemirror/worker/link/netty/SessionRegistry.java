@@ -12,6 +12,8 @@ import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.link.pacing.LinkPacers;
+import io.sitemirror.worker.link.pacing.Pacer;
+import io.sitemirror.worker.link.pacing.WireSize;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.PeerTraffic;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.UnknownHostException;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,11 +44,15 @@ final class SessionRegistry implements Session.Observer {
     private static final String HANDSHAKE_PROBLEM = "link_handshake_failed";
     private static final long REFUSAL_LOG_INTERVAL_NANOS = 10_000_000_000L;
 
+    /** A SYN and its first retransmission, which are sent even if the connection never opens. */
+    private static final long DIAL_SIZE = 2L * WireSize.HEADER_SIZE;
+
     private record Listener(Executor executor, Function<Connection, ConnectionHandler> acceptor) {}
 
     private final Map<Service, Listener> listeners = new ConcurrentHashMap<>();
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Set<Channel> pendingChannels = new LinkedHashSet<>();
+    private final Map<String, Integer> openSessionCounts = new HashMap<>();
     private final TrafficCounters counters = new TrafficCounters();
     private final String site;
     private final ObservableValue<MirrorConfig> config;
@@ -96,7 +103,9 @@ final class SessionRegistry implements Session.Observer {
         scheduler.eventLoop().register(channel);
         TlsCredentials credentials = credentialsLoader.getCredentials();
         Session session = createSession(channel, connection, service, credentials);
-        session.chargeConnectionAttempt();
+        if (!admitDial(session.getPeerSite(), service)) {
+            return;
+        }
         HostPort dialedAddress = connection.getPeerSite().equals(site)
                 ? address
                 : config.get().getSite(site).addressMap().getOrDefault(address, address);
@@ -160,6 +169,7 @@ final class SessionRegistry implements Session.Observer {
 
     @Override
     public void onOpen(Session session) {
+        openSessionCounts.merge(session.getPeerSite(), 1, Integer::sum);
         pendingChannels.remove(session.getChannel());
         if (session.isClient()) {
             problems.clear(HANDSHAKE_PROBLEM, session.getPeerSite());
@@ -169,6 +179,9 @@ final class SessionRegistry implements Session.Observer {
     @Override
     public void onClose(Session session, boolean wasOpen, Throwable cause) {
         sessions.remove(session);
+        if (wasOpen) {
+            openSessionCounts.computeIfPresent(session.getPeerSite(), (key, count) -> count == 1 ? null : count - 1);
+        }
         LOG.debug("Closed {} with site {}: {}", session.getChannel(), session.getPeerSite(), cause.toString());
         if (!(cause instanceof SSLException || cause instanceof ProtocolException)) {
             return;
@@ -195,14 +208,35 @@ final class SessionRegistry implements Session.Observer {
         return session;
     }
 
-    private static void connectSession(
-            Session session, InetSocketAddress address, @Nullable TlsCredentials credentials) {
+    /**
+     * Charges a SYN to its link, or returns false to treat it as lost. Dials to a site without an open session are limited
+     * to a quarter of the reserve, so that a dark site neither exceeds the budget nor takes it from the others.
+     */
+    private boolean admitDial(String peerSite, Service service) {
+        Pacer pacer = pacers.findPacer(peerSite);
+        if (pacer == null) {
+            return true;
+        }
+        if (service != Service.BUDGET && !openSessionCounts.containsKey(peerSite) && !pacer.canProbe()) {
+            return false;
+        }
+        pacer.addProbeBytes(4 * DIAL_SIZE);
+        pacer.chargeBytes(DIAL_SIZE);
+        return true;
+    }
+
+    private void connectSession(Session session, InetSocketAddress address, @Nullable TlsCredentials credentials) {
         if (address.isUnresolved()) {
             session.abort(new UnknownHostException("cannot resolve host " + address.getHostString()));
             return;
         }
         session.getChannel().connect(address).addListener(result -> {
             if (result.isSuccess()) {
+                Pacer pacer = pacers.findPacer(session.getPeerSite());
+                if (pacer != null) {
+                    // A proxy accepts connections to a dark site too.
+                    pacer.addProbeBytes(Session.FIRST_FLIGHT_SIZE);
+                }
                 session.startClientHandshake(credentials);
             } else {
                 session.abort(result.cause());

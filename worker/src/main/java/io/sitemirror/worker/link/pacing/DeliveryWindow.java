@@ -18,6 +18,14 @@ public final class DeliveryWindow {
     /** The minimum time between two such receipts. */
     public static final long RECEIPT_INTERVAL_NANOS = 12_000_000;
 
+    /** A receiver also confirms this many bytes, but only within {@link #SLOW_RECEIPT_NANOS}. Small budgets need that. */
+    public static final int SLOW_RECEIPT_BYTES = 4 << 10;
+
+    private static final long SLOW_RECEIPT_NANOS = 300_000_000;
+
+    /** After a pause, a receiver may need this long to empty its socket buffers. */
+    private static final long CATCH_UP_NANOS = 100_000_000;
+
     private static final long UNLIMITED = Long.MAX_VALUE;
     private static final long MIN_WINDOW = RECEIPT_BYTES * 3L / 2;
     private static final long ADDITIVE_INCREASE = 16 << 10;
@@ -44,6 +52,8 @@ public final class DeliveryWindow {
     private long lastReducibleNanos;
     private long lossDelayNanos;
     private long lastRetransmissionNanos;
+    private long pauseNanos;
+    private long pauseEndNanos;
 
     /** @param yieldsToCongestion false for the control lane, which stops only for a stall */
     public DeliveryWindow(boolean yieldsToCongestion) {
@@ -82,6 +92,18 @@ public final class DeliveryWindow {
         lastRetransmissionNanos = nowNanos;
     }
 
+    /**
+     * Notes that either end has just paused for {@code durationNanos}, which then does not count as queueing.
+     *
+     * @return the decrease of {@link #getDelayedBytes}
+     */
+    public long onPause(long durationNanos, long nowNanos) {
+        long previousDelayedBytes = getDelayedBytes(nowNanos);
+        pauseNanos = Math.max(getPauseNanos(nowNanos) / 2, durationNanos);
+        pauseEndNanos = nowNanos;
+        return previousDelayedBytes - getDelayedBytes(nowNanos);
+    }
+
     public long getInFlightBytes() {
         return sentOffset - deliveredOffset;
     }
@@ -96,14 +118,24 @@ public final class DeliveryWindow {
 
     /** Returns the bytes that may be waiting in a queue of the path, or 0 if receipts arrive on time. */
     public long getDelayedBytes(long nowNanos) {
-        long unconfirmedBytes = getUnconfirmedBytesBefore(nowNanos - baseRoundTripNanos - lossDelayNanos);
+        long unconfirmedBytes = getUnconfirmedBytesBefore(getDueNanos(nowNanos));
         return unconfirmedBytes >= 2 * RECEIPT_BYTES || isReceiptOverdue(JITTER_NANOS, nowNanos) ? unconfirmedBytes : 0;
     }
 
+    /** Returns the send time up to which bytes would be confirmed by now on a path without a queue. */
+    private long getDueNanos(long nowNanos) {
+        return nowNanos - baseRoundTripNanos - lossDelayNanos - getPauseNanos(nowNanos);
+    }
+
+    private long getPauseNanos(long nowNanos) {
+        return nowNanos - pauseEndNanos < CATCH_UP_NANOS ? pauseNanos : 0;
+    }
+
     private boolean isReceiptOverdue(long toleranceNanos, long nowNanos) {
-        long cutoffNanos = nowNanos - baseRoundTripNanos - lossDelayNanos - toleranceNanos;
+        long cutoffNanos = getDueNanos(nowNanos) - toleranceNanos;
         return getUnconfirmedBytesBefore(cutoffNanos - RECEIPT_INTERVAL_NANOS) > 0
-                && getUnconfirmedBytesBefore(cutoffNanos) >= RECEIPT_BYTES;
+                && (getUnconfirmedBytesBefore(cutoffNanos) >= RECEIPT_BYTES
+                        || getUnconfirmedBytesBefore(cutoffNanos - SLOW_RECEIPT_NANOS) >= SLOW_RECEIPT_BYTES);
     }
 
     private long getUnconfirmedBytesBefore(long cutoffNanos) {
@@ -125,7 +157,7 @@ public final class DeliveryWindow {
         if (nowNanos - lastRetransmissionNanos > RECOVERY_NANOS) {
             lossDelayNanos = 0;
         }
-        long targetNanos = baseRoundTripNanos + lossDelayNanos + TARGET_DELAY_NANOS;
+        long targetNanos = baseRoundTripNanos + lossDelayNanos + getPauseNanos(nowNanos) + TARGET_DELAY_NANOS;
         if (aboveTarget != (roundTripNanos > targetNanos)) {
             aboveTarget = !aboveTarget;
             targetCrossedNanos = nowNanos;

@@ -34,8 +34,11 @@ public final class Pacer {
     private final Set<PacedFlow> waitingFlows = new LinkedHashSet<>();
     private final Scheduler scheduler;
     private final Allowance allowance;
+    private final PauseDetector pauseDetector;
+    private final SlidingWindowCounter recentProbeBytes;
     private Cancellable retryTimer = () -> {};
     private boolean transmitting;
+    private long reserveRate;
 
     private long lastSampleNanos;
     private long lastCompensationNanos;
@@ -47,6 +50,8 @@ public final class Pacer {
         lastSampleNanos = scheduler.getNanoTime();
         lastCompensationNanos = lastSampleNanos;
         allowance = new Allowance(lastSampleNanos);
+        pauseDetector = new PauseDetector(scheduler);
+        recentProbeBytes = new SlidingWindowCounter(lastSampleNanos);
     }
 
     public void addFlow(PacedFlow flow) {
@@ -69,6 +74,27 @@ public final class Pacer {
         getAllowance().consume(wireBytes, Priority.DATA);
 
         sampleFlows();
+    }
+
+    /** Counts {@code byteCount} towards the limit for dialing unreachable sites, without charging it. */
+    public void addProbeBytes(long byteCount) {
+        recentProbeBytes.advanceTime(scheduler.getNanoTime());
+        recentProbeBytes.add(byteCount);
+    }
+
+    /** Returns whether {@link #addProbeBytes} has counted less than the reserve during the last second. */
+    public boolean canProbe() {
+        recentProbeBytes.advanceTime(scheduler.getNanoTime());
+        return recentProbeBytes.getSum() < reserveRate;
+    }
+
+    public PauseDetector getPauseDetector() {
+        return pauseDetector;
+    }
+
+    /** Withdraws {@code byteCount} that a flow had reported as delayed, but that had left the path. */
+    public void discountDelayedBytes(long byteCount) {
+        peakDelayedBytes -= byteCount;
     }
 
     /** Returns whether charged bytes outrun the lease, so that the traffic that causes them has to stop. */
@@ -96,6 +122,7 @@ public final class Pacer {
     }
 
     void setReserve(long bytesPerSecond) {
+        reserveRate = bytesPerSecond;
         getAllowance().setReserve(bytesPerSecond);
     }
 

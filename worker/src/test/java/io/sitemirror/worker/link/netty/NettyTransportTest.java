@@ -9,14 +9,17 @@ import io.netty.buffer.Unpooled;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.ReconnectingConnection;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.pacing.LinkPacers;
+import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.PeerTraffic;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,6 +150,47 @@ class NettyTransportTest extends TransportFixture {
         assertThat(client.awaitClose()).isInstanceOf(IOException.class);
         await().atMost(TIMEOUT)
                 .until(() -> north.transport().getTraffic().get(0).connectionCount() == 0);
+    }
+
+    @Test
+    void startsOnlyOneSessionEarlyWithAPeerThatNowRefuses() throws Exception {
+        Node north = startNode("north", TLS);
+        Node accepting = startNode("harbor", TLS);
+        Node refusing = startNode("harbor", TLS);
+        Requests.serve(accepting.transport(), Service.STATUS, executor, (site, request) -> {
+            throw new IOException("malformed request");
+        });
+        AtomicInteger sessionCount = new AtomicInteger();
+        AtomicInteger refusedDialCount = new AtomicInteger();
+        Scheduler scheduler = north.transport().getPacers().getScheduler();
+
+        class RequestingHandler implements ConnectionHandler {
+            private final Connection connection = new ReconnectingConnection(
+                    north.transport(), scheduler, "harbor", this::selectAddress, Service.STATUS, this);
+
+            private HostPort selectAddress() {
+                if (sessionCount.get() > 1) {
+                    refusedDialCount.incrementAndGet();
+                }
+                return (sessionCount.get() == 0 ? accepting : refusing).getAddress();
+            }
+
+            @Override
+            public void onOpen() {
+                sessionCount.incrementAndGet();
+                connection.send(Unpooled.wrappedBuffer(new byte[1]));
+            }
+
+            @Override
+            public void onMessage(ByteBuf message) {}
+
+            @Override
+            public void onClose(Throwable cause) {}
+        }
+        scheduler.execute(RequestingHandler::new);
+
+        await().atMost(TIMEOUT).until(() -> refusedDialCount.get() > 3);
+        assertThat(sessionCount).hasValue(2);
     }
 
     @Test
