@@ -39,7 +39,8 @@ final class ShardSession {
     private final Consumer<KafkaException> onFailure;
     private @Nullable ProducerIdentity producer;
     private long responseNanos = Long.MIN_VALUE;
-    private boolean closed;
+    private long stateEndOffset;
+private boolean closed;
 
     ShardSession(ShardContext context, ShardId shard, Consumer<KafkaException> onFailure) {
         this.context = context;
@@ -136,7 +137,10 @@ final class ShardSession {
         return cursor;
     }
 
-    /** Returns when a write last succeeded. */
+    /** Sets the offset up to which the state partition was loaded. */
+void setStateEndOffset(long offset) { stateEndOffset = offset; }
+
+/** Returns when a write last succeeded. */
     long getResponseNanos() {
         return responseNanos;
     }
@@ -189,8 +193,16 @@ final class ShardSession {
                         partition,
                         sequences.getOrDefault(partition, 0),
                         records.subList(0, recordCount),
-                        guardCallback(nextSequence -> {
-                            sequences.put(partition, nextSequence);
+                        guardCallback(result -> {
+if (partition.equals(shard.getStatePartition())) {
+if (result.baseOffset() < stateEndOffset) {
+// Committing the progress record would declare the lost changes stored.
+fail(new KafkaException(partition + " was truncated from offset " + stateEndOffset + " to " + result.baseOffset()));
+return;
+}
+stateEndOffset = result.baseOffset() + records.size() - remainingRecords.size();
+}
+sequences.put(partition, result.nextSequence());
                             appendRecords(partition, remainingRecords, onSuccess);
                         }),
                         this::fail);

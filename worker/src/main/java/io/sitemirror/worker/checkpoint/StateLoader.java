@@ -41,10 +41,12 @@ final class StateLoader {
             for (LogBatch batch : chunk.batches()) {
                 if (session.isOwnMarker(batch) && batch.kind() == LogBatch.Kind.COMMIT_MARKER) {
                     cursor.cancel();
+session.setStateEndOffset(batch.baseOffset() + 1);
                     restoreState(partition);
                     return;
                 }
-                batch.readRecords().forEach(this::addRecord);
+                // Workers write only in transactions, so other records come from a misdirected producer.
+if (batch.kind() == LogBatch.Kind.TRANSACTIONAL) { batch.readRecords().forEach(this::addRecord); }
             }
         });
     }
@@ -61,7 +63,7 @@ final class StateLoader {
         StoredShardProgress progress;
         try {
             progress = StateCodec.restoreState(records, state);
-        } catch (IOException e) {
+        } catch (IOException | IndexOutOfBoundsException e) {
             session.fail(new KafkaException("Cannot decode " + partition + ": " + e.getMessage(), e));
             return;
         }

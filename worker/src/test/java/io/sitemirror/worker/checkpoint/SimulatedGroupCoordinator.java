@@ -147,7 +147,7 @@ final class SimulatedGroupCoordinator {
                     TopicPartition partition,
                     int baseSequence,
                     List<KeyValue> records,
-                    Consumer<Integer> onSuccess,
+                    Consumer<AppendResult> onSuccess,
                     Consumer<KafkaException> onFailure) {
                 List<LogRecord> batch = records.stream()
                         .map(record -> new LogRecord(
@@ -160,7 +160,7 @@ final class SimulatedGroupCoordinator {
                 cluster.sendRequest(
                         process,
                         () -> cluster.getLog(partition).appendTransactionalRecords(producer, batch),
-                        offset -> onSuccess.accept(baseSequence + batch.size()),
+                        offset -> onSuccess.accept(new AppendResult(offset, baseSequence + batch.size())),
                         onFailure);
             }
         };

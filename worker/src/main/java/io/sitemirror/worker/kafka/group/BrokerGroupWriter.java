@@ -99,7 +99,7 @@ public final class BrokerGroupWriter implements GroupWriter {
             TopicPartition partition,
             int baseSequence,
             List<KeyValue> records,
-            Consumer<Integer> onSuccess,
+            Consumer<AppendResult> onSuccess,
             Consumer<KafkaException> onFailure) {
         long timestampMs = eventLoop.getCurrentTimeMillis();
         MemoryRecords batch = MemoryRecords.withTransactionalRecords(
@@ -128,7 +128,7 @@ public final class BrokerGroupWriter implements GroupWriter {
                             brokers.getMetadata().requestUpdate(false);
                             onFailure.accept(error.exception(partition + ": " + error.message()));
                         },
-                        () -> onSuccess.accept(DefaultRecordBatch.incrementSequence(baseSequence, records.size())));
+                        () -> onSuccess.accept(new AppendResult(response.data().responses().iterator().next().partitionResponses().get(0).baseOffset(), DefaultRecordBatch.incrementSequence(baseSequence, records.size()))));
         findLeader(
                 partition,
                 eventLoop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(brokers.getRequestTimeoutMs()),

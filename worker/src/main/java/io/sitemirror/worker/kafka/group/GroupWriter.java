@@ -17,6 +17,9 @@ public interface GroupWriter {
     /** A record of a compacted topic; a null {@code value} deletes the key. */
     record KeyValue(byte[] key, byte @Nullable [] value) {}
 
+/** The first offset of an appended batch, and the base sequence of the next batch. */
+record AppendResult(long baseOffset, int nextSequence) {}
+
     /**
      * Commits offsets without a member ID, which brokers accept whether or not the group has members.
      *
@@ -31,12 +34,12 @@ public interface GroupWriter {
             Consumer<Map<TopicPartition, KafkaException>> onResult,
             Consumer<KafkaException> onFailure);
 
-    /** Appends one batch, and passes the base sequence of the next batch to {@code onSuccess}. */
+    /** Appends one batch. */
     void appendRecords(
             ProducerIdentity producer,
             TopicPartition partition,
             int baseSequence,
             List<KeyValue> records,
-            Consumer<Integer> onSuccess,
+            Consumer<AppendResult> onSuccess,
             Consumer<KafkaException> onFailure);
 }

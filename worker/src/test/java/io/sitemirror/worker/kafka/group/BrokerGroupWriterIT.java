@@ -153,10 +153,10 @@ class BrokerGroupWriterIT {
                 new GroupWriter.KeyValue(removedKey, null));
         ProducerIdentity producer = beginTransaction();
         await().atMost(TIMEOUT).until(() -> addPartition(producer, target).isEmpty());
-        Integer nextSequence = runOnEventLoop(result ->
+        GroupWriter.AppendResult appended = runOnEventLoop(result ->
                 writer.appendRecords(producer, target, 0, records, result::complete, result::completeExceptionally));
 
-        assertThat(nextSequence).isEqualTo(records.size());
+        assertThat(appended.nextSequence()).isEqualTo(records.size());
         try (PositionLookup lookup = new PositionLookup(kafka.getClientProperties(), group)) {
             assertThat(lookup.readPositions(TIMEOUT)).isEmpty();
             commitTransaction(producer);
