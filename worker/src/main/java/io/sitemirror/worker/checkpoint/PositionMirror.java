@@ -172,7 +172,7 @@ final class PositionMirror {
         supervisor.runTick(refreshInterval);
         exports.removeIf(ExportSession::isClosed);
         for (PositionShard shard : shards) {
-            List<PositionState> changedPositions = ShardState.drainQueue(shard.state.positionsToExport);
+            List<PositionState> changedPositions = shard.takePositionsToExport();
             exports.forEach(export -> export.queueChanges(shard, changedPositions));
         }
         exports.forEach(ExportSession::sendUpdateIfDue);

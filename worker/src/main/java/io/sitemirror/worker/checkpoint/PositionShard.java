@@ -68,7 +68,8 @@ final class PositionShard {
     final ImportProgress importProgress = new ImportProgress();
 
     private final Set<PositionState> clampedPositionsToAdvance = new LinkedHashSet<>();
-    private final Scheduler scheduler;
+    private final ExportBatcher exportBatcher = new ExportBatcher();
+private final Scheduler scheduler;
     private final ShardSession session;
     private final CommitConverter converter;
     private final Consumer<Checkpoint> onTranslated;
@@ -154,7 +155,11 @@ final class PositionShard {
                         && position.commitTimeMs < timeMs);
     }
 
-    void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
+    List<PositionState> takePositionsToExport() {
+return exportBatcher.takeDuePositions(ShardState.drainQueue(state.positionsToExport), scheduler.getNanoTime());
+}
+
+void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
         receivedCheckpoints.put(
                 new ReceivedKey(state.getOrCreatePosition(groupName, partition), checkpoint.getSite()), checkpoint);
     }
