@@ -31,16 +31,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Mirrors the positions of this worker's shards on a thread of its own, and serves the position commands. */
 public final class CheckpointService implements AutoCloseable {
-    private static final Duration FETCH_INTERVAL = Duration.ofMillis(25);
+    private static final Duration FETCH_INTERVAL = Duration.ofMillis(50);
     private static final Duration TOPIC_CHECK_INTERVAL = Duration.ofSeconds(10);
-private static final Duration RETENTION_QUERY_INTERVAL = Duration.ofMinutes(10);
+    private static final Duration RETENTION_QUERY_INTERVAL = Duration.ofMinutes(10);
 
     /** The active segment is never compacted, so its size bounds what a takeover or a client lookup reads in vain. */
     private static final Map<String, String> STATE_TOPIC_CONFIGS = Map.of(
             TopicConfig.SEGMENT_BYTES_CONFIG,
-            Integer.toString(4 << 20),
+            Integer.toString(2 << 20),
             TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
-            Integer.toString(4 << 20));
+            Integer.toString(2 << 20));
 
     private static final Map<String, String> CLAMPED_TOPIC_CONFIGS =
             Map.of(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(1 << 20));
@@ -117,23 +117,25 @@ private static final Duration RETENTION_QUERY_INTERVAL = Duration.ofMinutes(10);
             return;
         }
         assignmentSubscription.cancel();
-ensureTopics(startedMirror, shardCount);
+        ensureTopics(startedMirror, shardCount);
         queryOffsetRetention(startedMirror);
         eventLoop.scheduleRepeatedly(RETENTION_QUERY_INTERVAL, () -> queryOffsetRetention(startedMirror));
     }
 
     /** Creates the topics, and again whenever they are deleted. The shards then rebuild their state. */
-private void ensureTopics(PositionMirror startedMirror, int shardCount) {
-CompletableFuture.allOf(
-internalTopics.ensureTopic(ShardId.STATE_TOPIC, shardCount, STATE_TOPIC_CONFIGS),
-internalTopics.ensureTopic(ClampedPosition.TOPIC, shardCount, CLAMPED_TOPIC_CONFIGS))
-.thenRunAsync(() -> {
-startedMirror.enableShards();
-eventLoop.schedule(TOPIC_CHECK_INTERVAL, () -> ensureTopics(startedMirror, shardCount));
-}, eventLoop);
-}
+    private void ensureTopics(PositionMirror startedMirror, int shardCount) {
+        CompletableFuture.allOf(
+                        internalTopics.ensureTopic(ShardId.STATE_TOPIC, shardCount, STATE_TOPIC_CONFIGS),
+                        internalTopics.ensureTopic(ClampedPosition.TOPIC, shardCount, CLAMPED_TOPIC_CONFIGS))
+                .thenRunAsync(
+                        () -> {
+                            startedMirror.enableShards();
+                            eventLoop.schedule(TOPIC_CHECK_INTERVAL, () -> ensureTopics(startedMirror, shardCount));
+                        },
+                        eventLoop);
+    }
 
-/** After a failure the last refresh interval applies; a translation that expires regardless is committed again. */
+    /** After a failure the last refresh interval applies; a translation that expires regardless is committed again. */
     private void queryOffsetRetention(PositionMirror startedMirror) {
         admin.describeCluster()
                 .nodes()

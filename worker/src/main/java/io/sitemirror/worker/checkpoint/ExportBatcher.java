@@ -21,7 +21,10 @@ final class ExportBatcher {
     /** Adds {@code changedPositions}, then removes and returns the positions that are due. */
     List<PositionState> takeDuePositions(List<PositionState> changedPositions, long nowNanos) {
         for (PositionState position : changedPositions) {
-            batches.computeIfAbsent(position.group, group -> new Batch(group, nowNanos + MAX_DELAY_NANOS, new ArrayList<>())).positions().add(position);
+            batches.computeIfAbsent(
+                            position.group, group -> new Batch(group, nowNanos + MAX_DELAY_NANOS, new ArrayList<>()))
+                    .positions()
+                    .add(position);
         }
         List<PositionState> duePositions = new ArrayList<>();
         for (Iterator<Batch> iterator = batches.values().iterator(); iterator.hasNext(); ) {
@@ -35,6 +38,7 @@ final class ExportBatcher {
     }
 
     private static boolean isConverting(GroupState group) {
-        return group.positions.values().stream().anyMatch(position -> position.waiting && position.unconvertedCommit != null);
+        return group.positions.values().stream()
+                .anyMatch(position -> position.waiting && position.unconvertedCommit != null);
     }
 }

@@ -11,8 +11,12 @@ final class ImportProgress {
     private Map<String, Long> received = Map.of();
     private Map<String, Long> awaitingMarker = Map.of();
     private Map<String, Long> merged = Map.of();
+    private Map<String, Long> queued = Map.of();
     private Map<String, Long> planned = Map.of();
     private Map<String, Long> translated = Map.of();
+
+    /** The evaluation count at which everything in {@link #queued} is planned. */
+    private long queueEndCount;
 
     void setReceived(Map<String, Long> nanosBySource) {
         received = nanosBySource;
@@ -26,15 +30,29 @@ final class ImportProgress {
         }
     }
 
-    /** Records the start of a transaction, which covers all merged checkpoints if {@code allPlanned}. */
-    void beginTransaction(boolean allPlanned) {
-        planned = allPlanned ? merged : translated;
+    /**
+     * Records the start of a transaction.
+     *
+     * @param evaluationCount the number of positions that have ever left the translation queue
+     * @param queuedCount the number that remain in it
+     */
+    void beginTransaction(long evaluationCount, int queuedCount) {
+        planned = translated;
+        if (queuedCount == 0 || evaluationCount >= queueEndCount) {
+            planned = queuedCount == 0 ? merged : queued;
+            queued = merged;
+            queueEndCount = evaluationCount + queuedCount;
+        }
     }
 
     void finishTransaction(boolean committed) {
         merged = awaitingMarker;
         if (committed) {
             translated = planned;
+        } else {
+            // The positions that were not committed are at the end of the queue again.
+            queued = translated;
+            queueEndCount = 0;
         }
     }
 

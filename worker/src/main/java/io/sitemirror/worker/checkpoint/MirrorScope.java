@@ -8,8 +8,10 @@ import io.sitemirror.worker.topic.InternalTopics;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,13 @@ record MirrorScope(String site, GroupsConfig groups, Map<String, Topic> topics, 
                         && config.getOtherSites(site).stream().anyMatch(origin -> name.startsWith(origin + ".")))
                 .collect(Collectors.toSet());
         return new MirrorScope(site, config.groups(), topics, unadoptedCopies);
+    }
+
+    /** Returns the local names of the topics that were added, changed or removed since {@code previous}. */
+    Set<String> findChangedTopics(MirrorScope previous) {
+        return Stream.concat(topics.keySet().stream(), previous.topics.keySet().stream())
+                .filter(name -> !Objects.equals(topics.get(name), previous.topics.get(name)))
+                .collect(Collectors.toSet());
     }
 
     boolean includesGroup(String group) {

@@ -23,10 +23,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's position mirroring on one scheduler: connects its shards with the assignments and the other sites. */
 final class PositionMirror {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+    private static final long DARK_SITE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
     private static final Duration MAX_REFRESH_INTERVAL = Duration.ofHours(1);
 
     /** One position that cannot be translated delays readiness no longer than this. It keeps raising the age. */
@@ -166,6 +168,7 @@ final class PositionMirror {
             sources.forEach((name, source) ->
                     receivedNanos.compute(name, (key, absent) -> source.importer.getReceivedNanos(shard)));
             shard.importProgress.setReceived(receivedNanos);
+            shard.planner.setDarkSite(findDarkSite(receivedNanos));
         }
         changedPartitions.clear();
         invalidatedPartitions.clear();
@@ -180,6 +183,15 @@ final class PositionMirror {
         status = sources.entrySet().stream()
                 .map(entry -> updateStatus(entry.getKey(), entry.getValue(), assignedShards))
                 .toList();
+    }
+
+    /** Returns the one site whose checkpoints do not reach {@code shard} although all others' do, or null. */
+    private @Nullable String findDarkSite(Map<String, Long> receivedNanos) {
+        long thresholdNanos = scheduler.getNanoTime() - DARK_SITE_TIMEOUT_NANOS;
+        List<String> silentSites = sources.keySet().stream()
+                .filter(name -> receivedNanos.getOrDefault(name, Long.MIN_VALUE) < thresholdNanos)
+                .toList();
+        return sources.size() > 1 && silentSites.size() == 1 ? silentSites.get(0) : null;
     }
 
     private CheckpointStatus updateStatus(String name, Source source, List<PositionShard> shards) {

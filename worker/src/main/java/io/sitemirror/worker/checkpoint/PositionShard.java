@@ -9,10 +9,8 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -29,13 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One ownership of one partition of {@code __consumer_offsets}. It fences its predecessor, loads the stored state,
  * replays the log up to its own marker, and then runs one {@link TranslationTransaction} at a time.
  *
- * <p>Invariants:
- *
- * <ul>
- *   <li>The stored state is the result of the log up to the stored read offset, so a takeover loses no commit.
- *   <li>A new generation is merged only after the tail has read a marker that was requested after its arrival. A
- *       commit that is read late thus never supersedes a checkpoint that arrived after it was made.
- * </ul>
+ * <p>Invariant: the stored state is the result of the log up to the stored read offset, so a takeover loses no commit.
  */
 final class PositionShard {
     /** From one transaction's start to the next. It trades checkpoint age against the brokers' cost per transaction. */
@@ -59,22 +51,19 @@ final class PositionShard {
     private static final long MAX_CLAMPED_ADVANCE_DELAY_NANOS =
             Duration.ofSeconds(3).toNanos();
 
-    private record ReceivedKey(PositionState position, String site) {}
-
     final ShardId id;
     final ShardState state;
     final ShardSummary summary;
     final TranslationPlanner planner;
+    final CheckpointInbox inbox;
     final ImportProgress importProgress = new ImportProgress();
 
     private final Set<PositionState> clampedPositionsToAdvance = new LinkedHashSet<>();
     private final ExportBatcher exportBatcher = new ExportBatcher();
-private final Scheduler scheduler;
+    private final Scheduler scheduler;
     private final ShardSession session;
     private final CommitConverter converter;
     private final Consumer<Checkpoint> onTranslated;
-    private Map<ReceivedKey, Checkpoint> receivedCheckpoints = new LinkedHashMap<>();
-    private Map<ReceivedKey, Checkpoint> checkpointsAwaitingMarker = new LinkedHashMap<>();
     private StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
     private LogPosition readPosition = LogPosition.ofOffset(0);
     private @Nullable OffsetsTail tail;
@@ -102,6 +91,7 @@ private final Scheduler scheduler;
         state = new ShardState(scope, scheduler);
         summary = new ShardSummary(context.problems(), scheduler);
         planner = new TranslationPlanner(state, summary, context.offsets(), scheduler);
+        inbox = new CheckpointInbox(state, planner);
         converter = new CommitConverter(state, context.offsets());
         sweep = new ExpirySweep(state, scheduler, scheduler.getCurrentTimeMillis());
     }
@@ -156,12 +146,7 @@ private final Scheduler scheduler;
     }
 
     List<PositionState> takePositionsToExport() {
-return exportBatcher.takeDuePositions(ShardState.drainQueue(state.positionsToExport), scheduler.getNanoTime());
-}
-
-void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
-        receivedCheckpoints.put(
-                new ReceivedKey(state.getOrCreatePosition(groupName, partition), checkpoint.getSite()), checkpoint);
+        return exportBatcher.takeDuePositions(ShardState.drainQueue(state.positionsToExport), scheduler.getNanoTime());
     }
 
     /** Queues the waiting positions in {@code changed}, and all positions in {@code invalidated}. */
@@ -205,24 +190,10 @@ void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint ch
         }
     }
 
-    /**
-     * Merges the received checkpoints that continue a known generation, on which the order of commits does not depend. Returns whether a translation awaits a lookup.
-     */
+    /** Returns whether a translation awaits a lookup. */
     private boolean mergeAdvances() {
-        boolean lookupPending = false;
-        for (Map.Entry<ReceivedKey, Checkpoint> entry : receivedCheckpoints.entrySet()) {
-            PositionState position = entry.getKey().position();
-            Checkpoint checkpoint = entry.getValue();
-            Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
-            if (previous != null && previous.generation().equals(checkpoint.generation())) {
-                state.mergeCheckpoint(position, checkpoint);
-                lookupPending |= planner.prefetchTranslation(position, checkpoint);
-            } else {
-                checkpointsAwaitingMarker.put(entry.getKey(), checkpoint);
-            }
-        }
-        receivedCheckpoints = new LinkedHashMap<>();
-        importProgress.mergeReceived(checkpointsAwaitingMarker.isEmpty());
+        boolean lookupPending = inbox.mergeAdvances();
+        importProgress.mergeReceived(!inbox.needsMarker());
         return lookupPending;
     }
 
@@ -302,9 +273,9 @@ void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint ch
                         ? progress.getRestartLeaderEpoch()
                         : -1);
         List<Write> writes = planner.planWrites();
-        importProgress.beginTransaction(state.positionsToTranslate.isEmpty());
+        importProgress.beginTransaction(planner.getEvaluationCount(), state.positionsToTranslate.size());
         if (writes.isEmpty()
-                && checkpointsAwaitingMarker.isEmpty()
+                && !inbox.needsMarker()
                 && state.positionsToStore.isEmpty()
                 && state.subscriptionsToStore.isEmpty()
                 && Math.abs(nowMs - progress.getTimeMs()) < PROGRESS_INTERVAL_MS) {
@@ -312,7 +283,7 @@ void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint ch
             return;
         }
         startStep();
-        if (checkpointsAwaitingMarker.isEmpty() && state.positionsToTranslate.isEmpty()) {
+        if (!inbox.needsMarker() && state.positionsToTranslate.isEmpty()) {
             nextTransactionNanos = stepStartNanos + TRANSACTION_INTERVAL_NANOS;
         }
         transaction = new TranslationTransaction(
@@ -342,13 +313,7 @@ void receiveCheckpoint(String groupName, TopicPartition partition, Checkpoint ch
                 onTranslated.accept(write.checkpoint());
             }
         }
-        checkpointsAwaitingMarker.forEach((key, checkpoint) -> {
-            // The sweep may have removed the position since the checkpoint arrived.
-            PositionState position = state.getOrCreatePosition(key.position().group.name, key.position().partition);
-            state.mergeCheckpoint(position, checkpoint);
-            planner.prefetchTranslation(position, checkpoint);
-        });
-        checkpointsAwaitingMarker = new LinkedHashMap<>();
+        inbox.mergeGenerations();
         importProgress.finishTransaction(finished.isCommitted() && !finished.isShortened());
     }
 }

@@ -64,6 +64,9 @@ final class PositionState {
     @Nullable
     Long topicCheckNanos;
 
+    /** Whether an application has committed the translation in {@link #committedOffset} unchanged. */
+    boolean translationRepeated;
+
     boolean refreshDue;
     TranslationState translationState = TranslationState.NONE;
 

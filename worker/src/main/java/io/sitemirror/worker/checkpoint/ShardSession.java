@@ -40,7 +40,7 @@ final class ShardSession {
     private @Nullable ProducerIdentity producer;
     private long responseNanos = Long.MIN_VALUE;
     private long stateEndOffset;
-private boolean closed;
+    private boolean closed;
 
     ShardSession(ShardContext context, ShardId shard, Consumer<KafkaException> onFailure) {
         this.context = context;
@@ -138,9 +138,11 @@ private boolean closed;
     }
 
     /** Sets the offset up to which the state partition was loaded. */
-void setStateEndOffset(long offset) { stateEndOffset = offset; }
+    void setStateEndOffset(long offset) {
+        stateEndOffset = offset;
+    }
 
-/** Returns when a write last succeeded. */
+    /** Returns when a write last succeeded. */
     long getResponseNanos() {
         return responseNanos;
     }
@@ -194,15 +196,16 @@ void setStateEndOffset(long offset) { stateEndOffset = offset; }
                         sequences.getOrDefault(partition, 0),
                         records.subList(0, recordCount),
                         guardCallback(result -> {
-if (partition.equals(shard.getStatePartition())) {
-if (result.baseOffset() < stateEndOffset) {
-// Committing the progress record would declare the lost changes stored.
-fail(new KafkaException(partition + " was truncated from offset " + stateEndOffset + " to " + result.baseOffset()));
-return;
-}
-stateEndOffset = result.baseOffset() + records.size() - remainingRecords.size();
-}
-sequences.put(partition, result.nextSequence());
+                            if (partition.equals(shard.getStatePartition())) {
+                                if (result.baseOffset() < stateEndOffset) {
+                                    // Committing the progress record would declare the lost changes stored.
+                                    fail(new KafkaException(partition + " was truncated from offset " + stateEndOffset
+                                            + " to " + result.baseOffset()));
+                                    return;
+                                }
+                                stateEndOffset = result.baseOffset() + records.size() - remainingRecords.size();
+                            }
+                            sequences.put(partition, result.nextSequence());
                             appendRecords(partition, remainingRecords, onSuccess);
                         }),
                         this::fail);

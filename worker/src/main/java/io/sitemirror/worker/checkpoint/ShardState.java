@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +65,28 @@ final class ShardState {
         }
     }
 
+    /** Applies {@code newScope} and evaluates the positions that it can affect. */
+    void changeScope(MirrorScope newScope) {
+        if (!newScope.groups().equals(scope.groups())) {
+            setScope(newScope);
+            return;
+        }
+        Set<String> changedTopics = newScope.findChangedTopics(scope);
+        scope = newScope;
+        groups.values().stream()
+                .filter(group -> !Collections.disjoint(changedTopics, group.getTopicsToSeed()))
+                .forEach(groupsToSeed::add);
+        positionsByPartition.forEach((partition, positions) -> {
+            if (changedTopics.contains(partition.topic())) {
+                for (PositionState position : positions) {
+                    requestEvaluation(position);
+                    positionsToExport.add(position);
+                    groupsToSeed.add(position.group);
+                }
+            }
+        });
+    }
+
     GroupState getOrCreateGroup(String name) {
         return groups.computeIfAbsent(name, unused -> new GroupState(name, scope, clock.getNanoTime()));
     }
@@ -117,6 +140,7 @@ final class ShardState {
         position.committedOffset = offset;
         position.metadataHash = metadata.hashCode();
         position.imported = imported;
+        position.translationRepeated = false;
         if (position.unclamped != null) {
             clampedPositionsToStore.add(position);
         }
@@ -144,6 +168,7 @@ final class ShardState {
         }
         if (commit.offset() == position.committedOffset && !isMetadataUpdate(position, commit)) {
             if (position.imported) {
+                position.translationRepeated = true;
                 positionsToTranslate.add(position);
             }
             return;
@@ -233,7 +258,7 @@ final class ShardState {
         }
     }
 
-    /** Makes the committed offset this site's checkpoint, because it is in use here after it expired at its source. */
+    /** Makes the committed offset this site's checkpoint, because it is in use here and its source cannot supply it. */
     void adoptCommittedOffset(PositionState position) {
         String metadata = position.checkpoints.stream()
                 .map(Checkpoint::metadata)

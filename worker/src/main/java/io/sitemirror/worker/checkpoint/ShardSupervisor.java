@@ -41,7 +41,7 @@ final class ShardSupervisor {
     void setScope(MirrorScope newScope) {
         if (!scope.equals(newScope)) {
             scope = newScope;
-            getShards().forEach(shard -> shard.state.setScope(newScope));
+            getShards().forEach(shard -> shard.state.changeScope(newScope));
         }
     }
 

@@ -128,7 +128,7 @@ final class SiteImporter {
             for (CheckpointDecoder.Row row : decoder.decodeUpdate(update)) {
                 PositionShard target = targets.get(ClampedPosition.getGroupPartition(row.group(), targetShardCount));
                 if (target != null && ownsShard(ClampedPosition.getGroupPartition(row.group(), owners.size()))) {
-                    target.receiveCheckpoint(row.group(), row.partition(), row.checkpoint());
+                    target.inbox.addCheckpoint(row.group(), row.partition(), row.checkpoint());
                 }
             }
             Coverage coverage = new Coverage(

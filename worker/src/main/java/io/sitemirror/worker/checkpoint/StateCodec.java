@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -214,10 +215,13 @@ final class StateCodec {
         }
 
         private static <T> int findOrAdd(List<T> table, T value) {
-            if (!table.contains(value)) {
-                table.add(value);
+            for (int index = 0; index < table.size(); index++) {
+                if (Objects.equals(table.get(index), value)) {
+                    return index;
+                }
             }
-            return table.indexOf(value);
+            table.add(value);
+            return table.size() - 1;
         }
     }
 }

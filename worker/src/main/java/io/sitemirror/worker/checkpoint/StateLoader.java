@@ -41,12 +41,14 @@ final class StateLoader {
             for (LogBatch batch : chunk.batches()) {
                 if (session.isOwnMarker(batch) && batch.kind() == LogBatch.Kind.COMMIT_MARKER) {
                     cursor.cancel();
-session.setStateEndOffset(batch.baseOffset() + 1);
+                    session.setStateEndOffset(batch.baseOffset() + 1);
                     restoreState(partition);
                     return;
                 }
                 // Workers write only in transactions, so other records come from a misdirected producer.
-if (batch.kind() == LogBatch.Kind.TRANSACTIONAL) { batch.readRecords().forEach(this::addRecord); }
+                if (batch.kind() == LogBatch.Kind.TRANSACTIONAL) {
+                    batch.readRecords().forEach(this::addRecord);
+                }
             }
         });
     }

@@ -27,6 +27,10 @@ final class TranslationPlanner {
     private static final int MAX_GROUPS_PER_TRANSACTION = 500;
 
     private static final int MAX_WRITES_PER_TRANSACTION = 20_000;
+    /** Exceeds the time between two sites' first or last checkpoints when this site itself starts or is cut off. */
+    private static final long DARK_SITE_CONFIRMATION_NANOS =
+            Duration.ofSeconds(3).toNanos();
+
     private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
     private static final long REJECTION_RETRY_INTERVAL_NANOS =
             Duration.ofSeconds(3).toNanos();
@@ -56,6 +60,10 @@ final class TranslationPlanner {
     private final OffsetTranslator offsets;
     private final Scheduler clock;
     private int minMemberLeaderEpoch = -1;
+    private @Nullable String darkSite;
+    private long darkSinceNanos;
+    private boolean darkSiteConfirmed;
+    private long evaluationCount;
     private long retryNanos = Long.MIN_VALUE;
     private long rejectionRetryNanos = Long.MIN_VALUE;
 
@@ -69,6 +77,23 @@ final class TranslationPlanner {
     /** Presumes that members are dead unless their group has a record with at least {@code leaderEpoch}. */
     void setMinMemberLeaderEpoch(int leaderEpoch) {
         minMemberLeaderEpoch = leaderEpoch;
+    }
+
+    /** Sets the only site from which no checkpoints arrive. */
+    void setDarkSite(@Nullable String site) {
+        if (!Objects.equals(site, darkSite)) {
+            darkSite = site;
+            darkSinceNanos = clock.getNanoTime();
+            darkSiteConfirmed = false;
+        } else if (site != null
+                && !darkSiteConfirmed
+                && clock.getNanoTime() - darkSinceNanos >= DARK_SITE_CONFIRMATION_NANOS) {
+            darkSiteConfirmed = true;
+            state.groups.values().stream()
+                    .flatMap(group -> group.positions.values().stream())
+                    .filter(position -> position.translationState == TranslationState.ACTIVE)
+                    .forEach(state::requestEvaluation);
+        }
     }
 
     /** Starts the lookups that translating {@code checkpoint} needs, and returns whether any is pending. */
@@ -98,12 +123,18 @@ final class TranslationPlanner {
             PositionState position = state.positionsToTranslate.iterator().next();
             Write write = rejectedPositions.contains(position) ? null : evaluatePosition(position);
             state.positionsToTranslate.remove(position);
+            evaluationCount++;
             if (write != null) {
                 writes.add(write);
                 groups.add(position.group);
             }
         }
         return writes;
+    }
+
+    /** Returns how many positions have left the queue, which they do in order. */
+    long getEvaluationCount() {
+        return evaluationCount;
     }
 
     /** Returns whether nothing has happened since {@code write} was planned that it must not overwrite. */
@@ -145,7 +176,7 @@ final class TranslationPlanner {
 
     private @Nullable Write evaluatePosition(PositionState position) {
         Selection selection = position.selectGenerations();
-        if (selection.getKind() == Generation.Kind.RETIRED
+        if ((selection.getKind() == Generation.Kind.RETIRED || repeatsDarkSitesCheckpoint(position, selection))
                 && position.committedOffset != PositionState.NO_OFFSET
                 && isActive(position)) {
             state.adoptCommittedOffset(position);
@@ -188,6 +219,21 @@ final class TranslationPlanner {
             return translatePosition(position, selection);
         }
         return null;
+    }
+
+    /** Such a commit starts no generation by itself, but the dark site's checkpoint may not have reached every site. */
+    private boolean repeatsDarkSitesCheckpoint(PositionState position, Selection selection) {
+        if (!darkSiteConfirmed
+                || !position.imported
+                || !position.translationRepeated
+                || selection.getKind() != Generation.Kind.COMMIT
+                || selection.winners().size() != 1) {
+            return false;
+        }
+        Checkpoint checkpoint = Objects.requireNonNull(
+                position.findCheckpoint(selection.winners().get(0).site()));
+        Write write = checkpoint.getSite().equals(darkSite) ? createWrite(position, checkpoint) : null;
+        return write != null && write.local().offset() == position.committedOffset;
     }
 
     private @Nullable Write translatePosition(PositionState position, Selection selection) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class SiteTranslator implements OffsetTranslator {
     static final Duration LOG_START_REFRESH_INTERVAL = Duration.ofSeconds(5);
 
+    /** A metadata response lists every partition, and a stream of new groups would request one after another. */
+    private static final long TOPIC_CHECK_GAP_NANOS = Duration.ofMillis(200).toNanos();
+
     private final Scheduler scheduler;
     private final LogReader reader;
     private final LeaderEpochs leaderEpochs;
@@ -41,6 +44,7 @@ final class SiteTranslator implements OffsetTranslator {
 
     private ChangeListener changeListener = (partition, invalidated) -> {};
     private boolean indexLoaded;
+    private boolean topicCheckScheduled;
     private long metadataUpdateNanos;
     /** The latest metadata was requested after this time, at which the previous response arrived. */
     private long metadataRequestNanos;
@@ -94,8 +98,13 @@ final class SiteTranslator implements OffsetTranslator {
             return true;
         }
         // Creating the translator includes its topic in the update.
-        if (getTranslator(partition) != null) {
-            leaderEpochs.requestUpdate();
+        if (getTranslator(partition) != null && !topicCheckScheduled) {
+            topicCheckScheduled = true;
+            long delayNanos = metadataUpdateNanos + TOPIC_CHECK_GAP_NANOS - scheduler.getNanoTime();
+            scheduler.schedule(Duration.ofNanos(Math.max(0, delayNanos)), () -> {
+                topicCheckScheduled = false;
+                leaderEpochs.requestUpdate();
+            });
         }
         deferredPartitions.add(partition);
         return false;

@@ -19,12 +19,12 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.apache.kafka.common.header.Header;
 
 /** One scenario per rule, on the simulated mesh. Positions are origin offsets of North's {@code orders}. */
 class PositionMirrorTest {
@@ -395,32 +395,47 @@ class PositionMirrorTest {
     }
 
     @Test
-void rebuildsStateThatWasLostWhileTheWorkerRan() {
-mesh.isolateSite(north);
-north.commitPosition("billing-1", ORIGIN, 40);
-mesh.advanceSeconds(2);
-north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(0);
-commitAndWait(north, 110);
-north.killWorkers();
-mesh.restoreAll();
-mesh.advanceSeconds(10);
+    void rebuildsStateThatWasLostWhileTheWorkerRan() {
+        mesh.isolateSite(north);
+        north.commitPosition("billing-1", ORIGIN, 40);
+        mesh.advanceSeconds(2);
+        north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(0);
+        commitAndWait(north, 110);
+        north.killWorkers();
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
 
-assertPositions(110, 110, 110);
-assertThat(east.fetchPosition("billing-1", ORIGIN)).isEqualTo(40);
-}
+        assertPositions(110, 110, 110);
+        assertThat(east.fetchPosition("billing-1", ORIGIN)).isEqualTo(40);
+    }
 
-@Test
-void ignoresForeignRecordsInTheStateTopic() {
-north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).appendRecords(List.of(new LogRecord(0, 0, ByteBuffer.allocate(3), ByteBuffer.allocate(3), new Header[0])));
-north.killWorkers();
-mesh.restoreAll();
-mesh.advanceSeconds(6);
-commitAndWait(north, 110);
+    @Test
+    void ignoresForeignRecordsInTheStateTopic() {
+        north.coordinator
+                .getLog(ShardId.STATE_TOPIC, GROUP)
+                .appendRecords(
+                        List.of(new LogRecord(0, 0, ByteBuffer.allocate(3), ByteBuffer.allocate(3), new Header[0])));
+        north.killWorkers();
+        mesh.restoreAll();
+        mesh.advanceSeconds(6);
+        commitAndWait(north, 110);
 
-assertPositions(110, 110, 110);
-}
+        assertPositions(110, 110, 110);
+    }
 
-private void startConflict() {
+    @Test
+    void exportsARepeatedTranslationThatItsDarkSourceSentToOnlyOneSite() {
+        mesh.cutLink(north, harbor);
+        commitAndWait(north, 150);
+        north.stopSite();
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        east.commitPosition(GROUP, ORIGIN, 150);
+        mesh.advanceSeconds(10);
+
+        assertPositions(150, 150, 150);
+    }
+
+    private void startConflict() {
         for (int round = 1; round <= 3; round++) {
             east.commitPosition(GROUP, ORIGIN, 200 + round);
             commitAndWait(north, 500 + round);

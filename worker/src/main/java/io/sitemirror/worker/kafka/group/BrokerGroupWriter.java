@@ -128,7 +128,15 @@ public final class BrokerGroupWriter implements GroupWriter {
                             brokers.getMetadata().requestUpdate(false);
                             onFailure.accept(error.exception(partition + ": " + error.message()));
                         },
-                        () -> onSuccess.accept(new AppendResult(response.data().responses().iterator().next().partitionResponses().get(0).baseOffset(), DefaultRecordBatch.incrementSequence(baseSequence, records.size()))));
+                        () -> onSuccess.accept(new AppendResult(
+                                response.data()
+                                        .responses()
+                                        .iterator()
+                                        .next()
+                                        .partitionResponses()
+                                        .get(0)
+                                        .baseOffset(),
+                                DefaultRecordBatch.incrementSequence(baseSequence, records.size()))));
         findLeader(
                 partition,
                 eventLoop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(brokers.getRequestTimeoutMs()),

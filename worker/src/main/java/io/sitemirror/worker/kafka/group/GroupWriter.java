@@ -17,8 +17,8 @@ public interface GroupWriter {
     /** A record of a compacted topic; a null {@code value} deletes the key. */
     record KeyValue(byte[] key, byte @Nullable [] value) {}
 
-/** The first offset of an appended batch, and the base sequence of the next batch. */
-record AppendResult(long baseOffset, int nextSequence) {}
+    /** The first offset of an appended batch, and the base sequence of the next batch. */
+    record AppendResult(long baseOffset, int nextSequence) {}
 
     /**
      * Commits offsets without a member ID, which brokers accept whether or not the group has members.
