@@ -1,7 +1,5 @@
 package io.sitemirror.worker.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.CodedInputStream;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
@@ -9,17 +7,14 @@ import io.sitemirror.worker.proto.FeedEvent;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.header.Header;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Parses the payloads of one connection. Every allocation is first charged to the block's bounded credit. Records own
+ * Parses the payloads of one connection. Every allocation is first charged to the block's bounded credit. Blocks own
  * their bytes, so a blocked partition retains nothing of the others.
  */
 final class PayloadReader {
-    private static final Header[] NO_HEADERS = {};
+
     private static final int MAX_EVENT_SIZE = 4 << 20;
 
     record Block(
@@ -37,12 +32,12 @@ final class PayloadReader {
         void onEvent(FeedEvent event) throws IOException;
     }
 
-    @SuppressWarnings("ArrayRecordComponent") // Header requires an array.
-    private record DecodedHeader(String key, byte @Nullable [] value) implements Header {}
+    private final PackedRecords.Builder records = new PackedRecords.Builder();
 
     private long previousTimestamp;
     private long previousValueSizeCode;
     private int blockCredit;
+    private int blockStart;
 
     void readPayload(ByteBuffer payload, Handler handler) throws IOException {
         CodedInputStream input = CodedInputStream.newInstance(payload);
@@ -52,19 +47,20 @@ final class PayloadReader {
                 int size = (int) checkRange("event size", readUnsigned(input), MAX_EVENT_SIZE);
                 handler.onEvent(FeedEvent.parseFrom(input.readRawBytes(size)));
             } else {
-                handler.onBlock(readBlock(streamId, input));
+                handler.onBlock(readBlock(streamId, input, payload));
             }
         }
     }
 
-    private Block readBlock(long streamId, CodedInputStream input) throws IOException {
+    private Block readBlock(long streamId, CodedInputStream input, ByteBuffer payload) throws IOException {
+        blockStart = input.getTotalBytesRead();
         blockCredit = FeedProtocol.BLOCK_OVERHEAD;
         long nextOffset = skipOffsets(0, readUnsigned(input));
         int leaderEpoch = checkLeaderEpoch(readSigned(input));
         LogPosition start = new LogPosition(leaderEpoch, nextOffset);
         String codec =
                 FeedProtocol.CODECS.get((int) checkRange("codec", readUnsigned(input), FeedProtocol.CODECS.size() - 1));
-        List<OriginRecord> records = new ArrayList<>(1);
+
         long tag = readUnsigned(input);
         while (tag != FeedProtocol.TAG_END_OF_LOG && tag != FeedProtocol.TAG_END_OF_BLOCK) {
             if (tag == FeedProtocol.TAG_LEADER_EPOCH) {
@@ -72,42 +68,48 @@ final class PayloadReader {
             } else if (tag == FeedProtocol.TAG_OFFSET_GAP) {
                 nextOffset = skipOffsets(nextOffset, readUnsigned(input));
             } else {
-                records.add(readRecord(tag - FeedProtocol.TAG_RECORD, nextOffset, leaderEpoch, input));
+                readRecord(tag - FeedProtocol.TAG_RECORD, nextOffset, leaderEpoch, input);
                 nextOffset = skipOffsets(nextOffset, 1);
             }
             tag = readUnsigned(input);
         }
         long endOffset = tag == FeedProtocol.TAG_END_OF_LOG ? nextOffset : skipOffsets(nextOffset, readUnsigned(input));
+        byte[] bytes = new byte[input.getTotalBytesRead() - blockStart];
+        payload.get(payload.position() + blockStart, bytes);
         return new Block(
-                streamId, start, codec, records, new LogPosition(leaderEpoch, nextOffset), endOffset, blockCredit);
+                streamId,
+                start,
+                codec,
+                records.build(bytes),
+                new LogPosition(leaderEpoch, nextOffset),
+                endOffset,
+                blockCredit);
     }
 
-    private OriginRecord readRecord(long attributes, long offset, int leaderEpoch, CodedInputStream input)
-            throws IOException {
+    private void readRecord(long attributes, long offset, int leaderEpoch, CodedInputStream input) throws IOException {
         chargeCredit(FeedProtocol.RECORD_OVERHEAD);
         previousTimestamp += readSigned(input);
         previousValueSizeCode += readSigned(input);
-        byte[] key = readNullableBytes(attributes >>> 1, input);
-        byte[] value = readNullableBytes(previousValueSizeCode, input);
+        long keySpan = readNullableSpan(attributes >>> 1, input);
+        long valueSpan = readNullableSpan(previousValueSizeCode, input);
         long headerCount =
                 (attributes & 1) == 0 ? 0 : checkRange("header count", readUnsigned(input), Integer.MAX_VALUE);
         chargeCredit(headerCount * FeedProtocol.HEADER_OVERHEAD);
-        Header[] headers = headerCount == 0 ? NO_HEADERS : new Header[(int) headerCount];
-        for (int index = 0; index < headers.length; index++) {
-            String headerKey = new String(input.readRawBytes(chargeCredit(readUnsigned(input))), UTF_8);
-            headers[index] = new DecodedHeader(headerKey, readNullableBytes(readUnsigned(input), input));
+        for (long index = 0; index < headerCount; index++) {
+            long headerKeySpan = readSpan(readUnsigned(input), input);
+            records.addHeader(headerKeySpan, readNullableSpan(readUnsigned(input), input));
         }
-        return new OriginRecord(
-                offset,
-                leaderEpoch,
-                previousTimestamp,
-                key == null ? null : ByteBuffer.wrap(key),
-                value == null ? null : ByteBuffer.wrap(value),
-                headers);
+        records.addRecord(offset, leaderEpoch, previousTimestamp, keySpan, valueSpan);
     }
 
-    private byte @Nullable [] readNullableBytes(long sizeCode, CodedInputStream input) throws IOException {
-        return sizeCode == 0 ? null : input.readRawBytes(chargeCredit(sizeCode - 1));
+    private long readNullableSpan(long sizeCode, CodedInputStream input) throws IOException {
+        return sizeCode == 0 ? PackedRecords.NULL_SPAN : readSpan(sizeCode - 1, input);
+    }
+
+    private long readSpan(long size, CodedInputStream input) throws IOException {
+        int start = input.getTotalBytesRead() - blockStart;
+        input.skipRawBytes(chargeCredit(size));
+        return PackedRecords.createSpan(start, (int) size);
     }
 
     /** Adds {@code size} to the block's credit and returns it. */

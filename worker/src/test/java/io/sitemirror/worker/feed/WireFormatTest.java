@@ -244,8 +244,14 @@ class WireFormatTest {
             @Override
             public void onBlock(PayloadReader.Block block) {
                 block.records().forEach(record -> entries.add(describeRecord(record)));
-                block.records().clear();
-                entries.add(block);
+                entries.add(new PayloadReader.Block(
+                        block.streamId(),
+                        block.start(),
+                        block.codec(),
+                        List.of(),
+                        block.next(),
+                        block.endOffset(),
+                        block.credit()));
             }
 
             @Override
