@@ -27,7 +27,12 @@ public final class BrokerProduceClient implements ProduceClient {
     private static final long DEFAULT_PRODUCER_EXPIRATION_MS =
             Duration.ofDays(1).toMillis();
 
-    private final Map<Integer, ProduceQueue> queuesByBroker = new HashMap<>();
+    /** Batches of at least this size have their own connections, so that a backlog does not delay live records. */
+    private static final int MIN_BULK_BATCH_SIZE = 32 << 10;
+
+    private record QueueKey(int brokerId, boolean bulk) {}
+
+    private final Map<QueueKey, ProduceQueue> queues = new HashMap<>();
     private final List<Runnable> metadataCallbacks = new ArrayList<>();
     private final KafkaEventLoop eventLoop;
     private final TopicMetadata metadata;
@@ -92,6 +97,10 @@ public final class BrokerProduceClient implements ProduceClient {
         private MetadataResponse.@Nullable PartitionMetadata cachedState;
         private int cachedVersion = -1;
 
+        // Copies of fields of cachedState, whose boxed values cost several cache misses per append.
+        private int leaderId = -1;
+        private int leaderEpoch = -1;
+
         Appender(TopicIdPartition partition) {
             this.partition = partition;
         }
@@ -103,8 +112,8 @@ public final class BrokerProduceClient implements ProduceClient {
 
         @Override
         public int getLeaderEpoch() {
-            MetadataResponse.PartitionMetadata state = getState();
-            return state == null ? -1 : state.leaderEpoch.orElse(-1);
+            refreshState();
+            return leaderEpoch;
         }
 
         @Override
@@ -117,7 +126,8 @@ public final class BrokerProduceClient implements ProduceClient {
         }
 
         private @Nullable KafkaException predictError() {
-            MetadataResponse.PartitionMetadata state = getState();
+            refreshState();
+            MetadataResponse.PartitionMetadata state = cachedState;
             if (state == null) {
                 return metadata.fetch().unauthorizedTopics().contains(partition.topic())
                         ? new TopicAuthorizationException(Set.of(partition.topic()))
@@ -141,10 +151,11 @@ public final class BrokerProduceClient implements ProduceClient {
 
         @Override
         public void append(ProduceBatch batch, AppendListener listener) {
-            MetadataResponse.PartitionMetadata state = getState();
-            if (state != null && state.leaderId.isPresent()) {
-                queuesByBroker
-                        .computeIfAbsent(state.leaderId.get(), brokerId -> new ProduceQueue(eventLoop, brokerId))
+            refreshState();
+            if (leaderId >= 0) {
+                queues.computeIfAbsent(
+                                new QueueKey(leaderId, batch.bytes().remaining() >= MIN_BULK_BATCH_SIZE),
+                                key -> new ProduceQueue(eventLoop, key.brokerId(), key.bulk()))
                         .add(new ProduceQueue.Append(partition, getLeaderEpoch(), continuity, batch, listener));
             } else {
                 KafkaException error = requireNonNull(findWriteError());
@@ -152,7 +163,7 @@ public final class BrokerProduceClient implements ProduceClient {
             }
         }
 
-        private MetadataResponse.@Nullable PartitionMetadata getState() {
+        private void refreshState() {
             if (cachedVersion != metadataVersion) {
                 cachedVersion = metadataVersion;
                 // Another user of the event loop may have removed the topic.
@@ -161,8 +172,9 @@ public final class BrokerProduceClient implements ProduceClient {
                         ? metadata.partitionMetadataIfCurrent(partition.topicPartition())
                                 .orElse(null)
                         : null;
+                leaderId = cachedState == null ? -1 : cachedState.leaderId.orElse(-1);
+                leaderEpoch = cachedState == null ? -1 : cachedState.leaderEpoch.orElse(-1);
             }
-            return cachedState;
         }
     }
 }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.kafka.produce;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.nio.ByteBuffer;
+import java.util.zip.Deflater;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -58,15 +59,23 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
             records = MemoryRecords.builder(
                     ByteBuffer.allocate(expectedSize),
                     RecordBatch.MAGIC_VALUE_V2,
-                    BatchCompressor.supportsCodec(this.codec)
-                            ? Compression.NONE
-                            : Compression.of(codec).build(),
+                    selectCompression(this.codec),
                     TimestampType.CREATE_TIME,
                     0,
                     RecordBatch.NO_TIMESTAMP,
                     producer.producerId(),
                     producer.epoch(),
                     baseSequence);
+        }
+
+        private static Compression selectCompression(CompressionType codec) {
+            if (codec == CompressionType.GZIP) {
+                // At the default level, one thread compresses less than a backlog delivers.
+                return Compression.gzip().level(Deflater.BEST_SPEED).build();
+            }
+            return BatchCompressor.supportsCodec(codec)
+                    ? Compression.NONE
+                    : Compression.of(codec).build();
         }
 
         /** Adds a record. Every negative {@code timestamp} is stored as -1, which means that the record has none. */

@@ -35,7 +35,7 @@ import org.apache.kafka.common.requests.ProduceResponse;
 final class ProduceQueue {
     private static final int FIRST_CONNECTION_INDEX = 1;
     private static final int CONNECTION_COUNT = 4;
-    private static final int TARGET_REQUEST_SIZE = 512 * 1024;
+    private static final int TARGET_REQUEST_SIZE = 2 << 20;
 
     /** The errors that a broker returns only before it has appended. NOT_LEADER_OR_FOLLOWER is not one of them. */
     private static final Set<Errors> REJECTIONS = EnumSet.of(
@@ -68,12 +68,13 @@ final class ProduceQueue {
     private final BrokerClient brokers;
     private final int brokerId;
 
-    ProduceQueue(KafkaEventLoop eventLoop, int brokerId) {
+    /** Creates a queue; the two values of {@code bulk} select disjoint connections. */
+    ProduceQueue(KafkaEventLoop eventLoop, int brokerId, boolean bulk) {
         this.eventLoop = eventLoop;
         this.brokerId = brokerId;
         brokers = eventLoop.getBrokerClient();
-        IntStream.range(FIRST_CONNECTION_INDEX, FIRST_CONNECTION_INDEX + CONNECTION_COUNT)
-                .forEach(idleConnections::add);
+        int firstIndex = FIRST_CONNECTION_INDEX + (bulk ? CONNECTION_COUNT : 0);
+        IntStream.range(firstIndex, firstIndex + CONNECTION_COUNT).forEach(idleConnections::add);
     }
 
     void add(Append append) {

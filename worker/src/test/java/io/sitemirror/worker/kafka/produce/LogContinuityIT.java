@@ -40,7 +40,7 @@ class LogContinuityIT {
                     .get();
             StaleAppender appender = new StaleAppender(
                     eventLoop,
-                    new ProduceQueue(eventLoop, 0),
+                    new ProduceQueue(eventLoop, 0, false),
                     new TopicIdPartition(topicId, PARTITION),
                     new LogContinuity());
             await().atMost(Duration.ofMinutes(1))
