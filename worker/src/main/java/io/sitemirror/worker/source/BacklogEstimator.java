@@ -38,6 +38,10 @@ final class BacklogEstimator {
         private boolean unmeasured;
         private long streamBytes;
 
+        long getBytes() {
+            return streamBytes;
+        }
+
         void onOpen() {
             clear();
             unmeasured = true;

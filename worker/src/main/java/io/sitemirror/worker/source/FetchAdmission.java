@@ -1,5 +1,6 @@
 package io.sitemirror.worker.source;
 
+import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -16,7 +17,12 @@ import java.util.Set;
 final class FetchAdmission {
     static final long MAX_BUFFERED_BYTES = 16 << 20;
 
-    private static final long TARGET_BUFFERED_BYTES = 4 << 20;
+    private static final long MIN_TARGET_BYTES = 4 << 20;
+    private static final long MAX_TARGET_BYTES = 10 << 20;
+
+    /** The target is what was sent in about this many {@link #RESERVATION_TIMEOUT}s, so that it outlasts a slow fetch. */
+    private static final int TARGET_PERIOD_COUNT = 6;
+
     private static final long MIN_RESERVATION_BYTES = 4 << 10;
     private static final int SMOOTHING_SAMPLE_COUNT = 16;
 
@@ -29,7 +35,8 @@ final class FetchAdmission {
     private Set<OutboundStream> newReservations = new LinkedHashSet<>();
     private Set<OutboundStream> oldReservations = new LinkedHashSet<>();
     private long bufferedBytes;
-    private long averageFetchBytes = 128 << 10;
+    private long averageFetchBytes = 256 << 10;
+    private long recentlySentBytes;
     private boolean admissionScheduled;
     private boolean expiryScheduled;
 
@@ -39,7 +46,7 @@ final class FetchAdmission {
 
     /** Queues a paused stream; it is resumed when admitted. */
     void requestFetch(OutboundStream stream) {
-        waitingStreams.add(stream, stream.getPriority());
+        waitingStreams.add(stream, stream.getPriority(), stream.getBacklogBytes());
         scheduleAdmission();
     }
 
@@ -65,6 +72,7 @@ final class FetchAdmission {
 
     void releaseBuffer(long size) {
         bufferedBytes -= size;
+        recentlySentBytes = Math.min(recentlySentBytes + size, MAX_TARGET_BYTES);
         scheduleAdmission();
     }
 
@@ -76,7 +84,7 @@ final class FetchAdmission {
         long reservationCount = (long) newReservations.size() + oldReservations.size();
         return !waitingStreams.isEmpty()
                 && bufferedBytes + reservationCount * Math.max(averageFetchBytes, MIN_RESERVATION_BYTES)
-                        < TARGET_BUFFERED_BYTES;
+                        < Math.max(recentlySentBytes, MIN_TARGET_BYTES);
     }
 
     /** Admits in a later task, so that priorities apply among all streams that the current one queues. */
@@ -91,11 +99,14 @@ final class FetchAdmission {
         admissionScheduled = false;
         while (canAdmit()) {
             OutboundStream stream = waitingStreams.takeNext();
+            long backlogBytes = stream.getBacklogBytes();
+            waitingStreams.chargeTurn(
+                    backlogBytes == 0 ? averageFetchBytes : Math.min(backlogBytes, LogChunk.FULL_SIZE));
             fetchingStreams.add(stream);
             newReservations.add(stream);
             stream.resumeFetching();
         }
-        if (!expiryScheduled && !(newReservations.isEmpty() && oldReservations.isEmpty())) {
+        if (!expiryScheduled && !(waitingStreams.isEmpty() && newReservations.isEmpty() && oldReservations.isEmpty())) {
             expiryScheduled = true;
             scheduler.schedule(RESERVATION_TIMEOUT, this::expireReservations);
         }
@@ -103,6 +114,7 @@ final class FetchAdmission {
 
     private void expireReservations() {
         expiryScheduled = false;
+        recentlySentBytes -= recentlySentBytes / TARGET_PERIOD_COUNT;
         oldReservations = newReservations;
         newReservations = new LinkedHashSet<>();
         admitStreams();

@@ -75,7 +75,7 @@ final class FrameSender {
     }
 
     void addReadyStream(OutboundStream stream) {
-        readyStreams.add(stream, stream.getPriority());
+        readyStreams.add(stream, stream.getPriority(), stream.getBacklogBytes());
         scheduleSend();
     }
 
@@ -163,7 +163,9 @@ final class FrameSender {
             } else {
                 streamsWithOpenBatch.remove(stream);
             }
-            compression.addBlock(stream.getTopic(), payload.readableBytes() - previousSize);
+            int blockSize = payload.readableBytes() - previousSize;
+            readyStreams.chargeTurn(blockSize);
+            compression.addBlock(stream.getTopic(), blockSize);
         }
         if (heartbeatDue) {
             heartbeatDue = false;

@@ -59,6 +59,7 @@ final class OutboundStream implements LogListener {
     private Cancellable pendingOpen = () -> {};
     private long unreleasedCredit;
     private int priority;
+    private boolean lagging;
 
     OutboundStream(
             SourceContext context,
@@ -95,6 +96,11 @@ final class OutboundStream implements LogListener {
 
     int getPriority() {
         return priority;
+    }
+
+    /** Returns the estimated unsent bytes if the last fetch did not reach the end of the log, otherwise 0. */
+    long getBacklogBytes() {
+        return lagging ? backlog.getBytes() : 0;
     }
 
     void setPriority(int newPriority) {
@@ -178,14 +184,17 @@ final class OutboundStream implements LogListener {
         if (cursor != null
                 && chunk.nextPosition().offset() != buffer.getEndPosition().offset()) {
             size = buffer.addChunk(chunk, cursor.getCaughtUpNanos());
-            sender.addReadyStream(this);
         }
         backlog.onFetched(
                 buffer.getSize(),
                 chunk.lastStableOffset() - chunk.nextPosition().offset(),
                 (double) size / Math.max(1, offsetCount));
+        lagging = chunk.nextPosition().offset() < chunk.lastStableOffset();
+        if (size > 0) {
+            sender.addReadyStream(this);
+        }
         admission.onFetched(this, size);
-        if (chunk.nextPosition().offset() < chunk.lastStableOffset() || !hasCredit()) {
+        if (lagging || !hasCredit()) {
             pauseFetching();
         }
     }

@@ -94,6 +94,40 @@ class FlowControlTest {
     }
 
     @Test
+    void drainsTheLargestBacklogAheadOfItsTurn() {
+        lane.network.setRate("north", "harbor", 10_000_000);
+        List<Subscriber> subscribers = subscribeAll("orders", 101);
+        for (int index = 0; index < 101; index++) {
+            appendRandomRecords(index, index == 0 ? 1500 : 30);
+        }
+
+        for (int stepCount = 0; stepCount < 2000 && countRecords(subscribers.subList(1, 101)) < 2700; stepCount++) {
+            lane.advanceMillis(10);
+        }
+
+        assertThat(countRecords(subscribers.subList(1, 101))).isGreaterThanOrEqualTo(2700);
+        // Equal turns would give it about 30 records.
+        assertThat(subscribers.get(0).timestamps).hasSizeGreaterThan(300);
+    }
+
+    @Test
+    void keepsLivePartitionsCurrentBesideOneLargeBacklog() {
+        lane.network.setRate("north", "harbor", 10_000_000);
+        List<Subscriber> subscribers = subscribeAll("orders", 101);
+        lane.advanceMillis(2000);
+        appendRandomRecords(0, 1500);
+        lane.advanceMillis(500);
+
+        for (int index = 1; index < 101; index++) {
+            lane.appendRecords("orders", index, 1, new byte[100]);
+        }
+        lane.advanceMillis(500);
+
+        assertThat(countRecords(subscribers.subList(1, 101))).isEqualTo(100);
+        assertThat(subscribers.get(0).timestamps).hasSizeLessThan(1500);
+    }
+
+    @Test
     void leaderlessPartitionsDoNotDelayOthers() {
         List<Subscriber> subscribers = subscribeAll("orders", 200);
         lane.advanceMillis(2000);
@@ -165,6 +199,14 @@ class FlowControlTest {
                         }
                     };
                 });
+    }
+
+    private void appendRandomRecords(int partition, int recordCount) {
+        for (int index = 0; index < recordCount; index++) {
+            byte[] value = new byte[RECORD_SIZE];
+            random.nextBytes(value);
+            lane.appendRecords("orders", partition, 1, value);
+        }
     }
 
     private static long countRecords(List<Subscriber> subscribers) {

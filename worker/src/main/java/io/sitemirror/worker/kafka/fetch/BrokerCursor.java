@@ -148,7 +148,7 @@ final class BrokerCursor implements LogCursor {
             retry.scheduleWithoutLeader(partition.topic(), key.topicId());
         } else {
             leader = current;
-            context.getFetchers(leader.brokerId(), isolation).catchUp().addCursor(this);
+            context.getFetchers(leader.brokerId(), isolation).selectCatchUp().addCursor(this);
         }
     }
 

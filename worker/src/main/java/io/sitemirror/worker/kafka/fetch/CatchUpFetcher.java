@@ -36,6 +36,10 @@ final class CatchUpFetcher extends Fetcher {
         super(context, brokerId, connectionIndex, isolation);
     }
 
+    int getCursorCount() {
+        return queue.size() + inFlight.size();
+    }
+
     void addCursor(BrokerCursor cursor) {
         queue.add(cursor);
         scheduleFetch();

@@ -29,8 +29,13 @@ final class FetchContext {
 
     record Leader(int brokerId, int epoch) {}
 
-    /** The two fetchers of one broker and isolation level. */
-    record Fetchers(CatchUpFetcher catchUp, TailFetcher tail) {}
+    /** The fetchers of one broker and isolation level. */
+    record Fetchers(CatchUpFetcher firstCatchUp, CatchUpFetcher secondCatchUp, TailFetcher tail) {
+        /** With two catch-up fetchers, the broker prepares one response while the other is being received. */
+        CatchUpFetcher selectCatchUp() {
+            return firstCatchUp.getCursorCount() <= secondCatchUp.getCursorCount() ? firstCatchUp : secondCatchUp;
+        }
+    }
 
     private record FetchersKey(int brokerId, IsolationLevel isolation) {}
 
@@ -62,10 +67,11 @@ final class FetchContext {
 
     Fetchers getFetchers(int brokerId, IsolationLevel isolation) {
         return fetchers.computeIfAbsent(new FetchersKey(brokerId, isolation), key -> {
-            int connectionIndex = firstConnectionIndex + 2 * isolation.id();
+            int connectionIndex = firstConnectionIndex + 3 * isolation.id();
             return new Fetchers(
                     new CatchUpFetcher(this, brokerId, connectionIndex, isolation),
-                    new TailFetcher(this, brokerId, connectionIndex + 1, isolation, fetchInterval));
+                    new CatchUpFetcher(this, brokerId, connectionIndex + 1, isolation),
+                    new TailFetcher(this, brokerId, connectionIndex + 2, isolation, fetchInterval));
         });
     }
 

@@ -16,10 +16,10 @@ import org.apache.kafka.common.requests.FetchResponse;
 
 /** One broker connection with at most one fetch in flight. */
 abstract class Fetcher {
-    /** Below half of a 1 MiB G1 region, so that a partition's records are not a humongous allocation. */
-    private static final int MAX_PARTITION_BYTES = 448 << 10;
 
-    private static final int MAX_RESPONSE_BYTES = 2 << 20;
+    /** Below half of the G1 region size in {@code bin/worker.jvm-options}, so that a response is not humongous. */
+    private static final int MAX_RESPONSE_BYTES = 3 << 20;
+
     private static final Duration LEADER_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     /** A partition as fetch responses identify it. */
@@ -64,7 +64,7 @@ abstract class Fetcher {
                         .setFetchOffset(position.offset())
                         .setLastFetchedEpoch(position.leaderEpoch())
                         .setCurrentLeaderEpoch(currentLeaderEpoch)
-                        .setPartitionMaxBytes(MAX_PARTITION_BYTES));
+                        .setPartitionMaxBytes(LogChunk.FULL_SIZE));
     }
 
     final void scheduleFetch() {

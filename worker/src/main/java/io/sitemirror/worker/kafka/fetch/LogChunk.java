@@ -13,4 +13,7 @@ public record LogChunk(
         LogPosition nextPosition,
         long logStartOffset,
         long lastStableOffset,
-        long highWatermark) {}
+        long highWatermark) {
+    /** The stored bytes that a fetch requests per partition. A single batch can be larger. */
+    public static final int FULL_SIZE = 1 << 20;
+}
