@@ -3,6 +3,7 @@ package io.sitemirror.testbed.bench;
 import io.sitemirror.testbed.checker.HistoryChecker;
 import io.sitemirror.testbed.checker.LagSample;
 import io.sitemirror.testbed.load.RunClock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -105,7 +106,10 @@ final class Monitor implements AutoCloseable {
             status += String.format(
                     Locale.ROOT,
                     "  link %5.1f Mbit/s",
-                    link.getTraffic(HarborLink.Direction.TO_HARBOR, sinceMs).getTotalBytes() * 8 / 1e6);
+                    link.getTraffic(HarborLink.Direction.TO_HARBOR, sinceMs)
+                                    .getPeakBytes(Duration.ofMillis(STATUS_INTERVAL_MS))
+                            * 8
+                            / 1e6);
         }
         progress.printStatus(checker.getViolationCount() == 0 ? status : status + " !");
     }

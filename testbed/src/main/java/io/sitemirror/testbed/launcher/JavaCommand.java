@@ -14,7 +14,16 @@ record JavaCommand(List<String> jvmOptions, String classpath, String mainClass, 
             JvmProfile profile, String benchmarkHeap, String classpath, String mainClass, List<String> arguments) {
         Stream<String> sizing = profile == JvmProfile.SMALL
                 ? Stream.concat(FAST_START_OPTIONS.stream(), Stream.of("-Xmx1g"))
-                : Stream.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms1g", "-Xmx" + benchmarkHeap);
+                : Stream.of( // G1 took a quarter of a broker's CPU on the shared cores. Only Linux knows the huge page
+                        // option.
+                        "-XX:+UseParallelGC",
+                        "-XX:ParallelGCThreads=8",
+                        "-XX:+IgnoreUnrecognizedVMOptions",
+                        "-XX:+UseTransparentHugePages",
+                        "-XX:MetaspaceSize=256m",
+                        "-Xms4g",
+                        "-Xmn2g",
+                        "-Xmx" + benchmarkHeap);
         Stream<String> logging = Stream.of(
                         "showDateTime=true",
                         "dateTimeFormat=HH:mm:ss.SSS",

@@ -21,6 +21,7 @@ final class GroupPopulation {
     private static final int PARTITIONS_PER_GROUP = 10;
     private static final int READ_ALL_GROUP_PERIOD = 4_000;
     private static final int LAGGING_GROUP_PERIOD = 10;
+    private static final int RAMP_UP_STEP_COUNT = 100;
     private static final int GROUP_LAG_MS = 15_000;
     private static final Duration COMMIT_TICK = Duration.ofMillis(10);
     private static final Duration OBSERVATION_TICK = Duration.ofMillis(50);
@@ -99,6 +100,7 @@ final class GroupPopulation {
     /** Spreads the groups' commits evenly over the commit interval. */
     private final class CommitTimer implements Runnable {
         private final int site;
+        private final int startMs = context.clock.getTimeMs();
         private long nextSlot = getCurrentSlot();
 
         CommitTimer(int site) {
@@ -109,10 +111,13 @@ final class GroupPopulation {
         public void run() {
             long endSlot = getCurrentSlot();
             if (context.isCommitting(site)) {
+                double startedRatio = (context.clock.getTimeMs() - startMs + 1.0)
+                        / context.options.getGroupRampUp().toMillis();
                 for (long slot = nextSlot; slot < endSlot; slot++) {
-                    lightweightGroups
-                            .get((int) (slot % lightweightGroups.size()))
-                            .commitAt(site);
+                    int index = (int) (slot % lightweightGroups.size());
+                    if (index % RAMP_UP_STEP_COUNT < startedRatio * RAMP_UP_STEP_COUNT) {
+                        lightweightGroups.get(index).commitAt(site);
+                    }
                 }
             }
             nextSlot = endSlot;

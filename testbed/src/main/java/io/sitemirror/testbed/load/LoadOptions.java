@@ -87,6 +87,12 @@ public final class LoadOptions {
             description = "Run and check part I (from 0) of N disjoint parts of the load.")
     private String shard = "0/1";
 
+    @Option(
+            names = "--group-ramp-up",
+            paramLabel = "DURATION",
+            description = "Spread the groups' first commits over this time instead of one commit interval.")
+    private Duration groupRampUp = Duration.ZERO;
+
     private double defaultScale = 1;
     private @Nullable Duration requestTimeout;
 
@@ -190,6 +196,10 @@ public final class LoadOptions {
 
     Optional<Duration> getRequestTimeout() {
         return Optional.ofNullable(requestTimeout);
+    }
+
+    Duration getGroupRampUp() {
+        return groupRampUp;
     }
 
     Duration getTimestampAge() {

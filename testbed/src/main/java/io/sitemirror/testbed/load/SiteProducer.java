@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one site's records with a stock producer, which retries until the outcome of each write is known. */
 final class SiteProducer implements ClientTask {
-    private static final int MIN_TICK_MS = 2;
+    private static final int MIN_TICK_MS = 10;
     private static final int MAX_TICK_MS = 50;
     private static final int RECORDS_PER_TICK = 15;
     private static final int TRANSACTION_MS = 100;
