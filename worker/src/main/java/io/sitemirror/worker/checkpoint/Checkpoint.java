@@ -12,7 +12,9 @@ record Checkpoint(Generation generation, OriginPosition position, String metadat
                 generation, new OriginPosition(position.topicId(), position.leaderEpoch(), offset), metadata);
     }
 
-    String getSite() {
+    Checkpoint toRetired() { return new Checkpoint(generation.toRetired(), position, metadata); }
+
+String getSite() {
         return generation.site();
     }
 }

@@ -155,7 +155,7 @@ final class ExportSession implements ConnectionHandler {
             }
             PositionState position = positions.next();
             Checkpoint checkpoint = position.findCheckpoint(scope.site());
-            OriginPartition origin = scope.findExportedOrigin(position.partition);
+            OriginPartition origin = scope.findExportedOrigin(position.partition, connection.getPeerSite());
             if (checkpoint != null && origin != null && position.group.included) {
                 encoder.addCheckpoint(position.group.name, origin, checkpoint);
             }

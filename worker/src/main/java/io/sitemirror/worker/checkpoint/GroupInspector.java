@@ -37,7 +37,7 @@ final class GroupInspector {
                     .forEach(position -> topics.add(position.partition.topic()));
         }
         for (String topic : topics) {
-            OriginPartition origin = scope.findExportedOrigin(new TopicPartition(topic, 0));
+            OriginPartition origin = scope.findExportedOrigin(new TopicPartition(topic, 0), target);
             if (origin == null) {
                 continue;
             }

@@ -22,16 +22,16 @@ import org.jspecify.annotations.Nullable;
  * @param topics origin topics and copies, by local name
  * @param unadoptedCopies the copies that another replicator may still write
  */
-record MirrorScope(String site, GroupsConfig groups, Map<String, Topic> topics, Set<String> unadoptedCopies) {
-    /** A local topic. Positions in it are sent to other sites only if it is {@code exported}. */
+record MirrorScope(String site, Set<String> configuredSites, GroupsConfig groups, Map<String, Topic> topics, Set<String> unadoptedCopies) {
+    /** A local topic. Positions in it are sent only to the sites in {@code targets}. */
     record Topic(
-            String originSite, String originName, Uuid originId, Uuid localId, int partitionCount, boolean exported) {}
+            String originSite, String originName, Uuid originId, Uuid localId, int partitionCount, Set<String> targets) {}
 
     static MirrorScope of(String site, MirrorConfig config, TopicCatalog catalog) {
         Map<String, Topic> topics = new HashMap<>();
         catalog.exportedTopics()
                 .forEach((name, topic) -> topics.put(
-                        name, new Topic(site, name, topic.topicId(), topic.topicId(), topic.partitionCount(), true)));
+                        name, new Topic(site, name, topic.topicId(), topic.topicId(), topic.partitionCount(), findTargets(config, site, name))));
         catalog.remoteTopics()
                 .forEach((name, topic) -> topics.put(
                         name,
@@ -41,12 +41,12 @@ record MirrorScope(String site, GroupsConfig groups, Map<String, Topic> topics, 
                                 topic.origin().topicId(),
                                 topic.topicId(),
                                 topic.partitionCount(),
-                                config.topics().isIncluded(topic.origin().name()))));
+                                config.topics().isIncluded(topic.origin().name()) ? findTargets(config, topic.origin().site(), topic.origin().name()) : Set.of())));
         Set<String> unadoptedCopies = catalog.excludedTopics().keySet().stream()
                 .filter(name -> config.migration().adoptTopics()
                         && config.getOtherSites(site).stream().anyMatch(origin -> name.startsWith(origin + ".")))
                 .collect(Collectors.toSet());
-        return new MirrorScope(site, config.groups(), topics, unadoptedCopies);
+        return new MirrorScope(site, Set.copyOf(config.sites().keySet()), config.groups(), topics, unadoptedCopies);
     }
 
     /** Returns the local names of the topics that were added, changed or removed since {@code previous}. */
@@ -74,12 +74,22 @@ record MirrorScope(String site, GroupsConfig groups, Map<String, Topic> topics, 
                 .orElse(null);
     }
 
-    /** Returns the origin of a local partition, or null if its positions are not exported. */
+    /** Returns the origin of a local partition, or null if its positions are not exported to {@code target}. */
     @Nullable
-    OriginPartition findExportedOrigin(TopicPartition partition) {
+    OriginPartition findExportedOrigin(TopicPartition partition, String target) {
         Topic topic = topics.get(partition.topic());
-        return topic == null || !topic.exported()
+        return topic == null || !topic.targets().contains(target)
                 ? null
                 : new OriginPartition(topic.originSite(), topic.originName(), partition.partition());
     }
+
+/** Returns whether {@code target} may learn of {@code group}. The topics of a share group are unknown. */
+boolean exportsGroup(GroupState group, String target) {
+Stream<String> names = group.isShareGroup() ? topics.keySet().stream() : group.positions.keySet().stream().map(TopicPartition::topic);
+return names.map(topics::get).anyMatch(topic -> topic != null && topic.targets().contains(target));
+}
+
+private static Set<String> findTargets(MirrorConfig config, String origin, String topic) {
+return config.sites().keySet().stream().filter(target -> target.equals(origin) || config.hasFlow(origin, target, topic)).collect(Collectors.toUnmodifiableSet());
+}
 }

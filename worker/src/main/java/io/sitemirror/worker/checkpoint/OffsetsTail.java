@@ -21,13 +21,16 @@ import org.slf4j.LoggerFactory;
  */
 final class OffsetsTail {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetsTail.class);
+private static final long PENDING_MARKER_OFFSET = Long.MAX_VALUE;
 
-    private record LoggedCommit(GroupRecord.OffsetCommit commit, long recordOffset, long timeMs) {}
+    /** {@code timestampMs} is the record's timestamp, and {@code timeMs} is when the commit counts as activity. */
+private record LoggedCommit(GroupRecord.OffsetCommit commit, long recordOffset, long timestampMs, long timeMs) {}
 
     private record OpenTransaction(long firstOffset, Map<PositionState, LoggedCommit> commits) {}
 
     private final Map<Long, OpenTransaction> openTransactions = new HashMap<>();
     private final ShardState state;
+private final CommitApplier commitApplier;
     private final Scheduler clock;
     private final long translatorId;
     private final long knownEndOffset;
@@ -40,6 +43,7 @@ final class OffsetsTail {
      */
     OffsetsTail(ShardState state, Scheduler clock, long translatorId, long knownEndOffset) {
         this.state = state;
+commitApplier = new CommitApplier(state);
         this.clock = clock;
         this.translatorId = translatorId;
         this.knownEndOffset = knownEndOffset;
@@ -59,7 +63,7 @@ final class OffsetsTail {
                         new LoggedCommit(
                                 commit,
                                 record.offset(),
-                                historical ? record.timestamp() : clock.getCurrentTimeMillis()));
+                                record.timestamp(), historical ? record.timestamp() : clock.getCurrentTimeMillis()));
             } else if (content instanceof GroupRecord.OffsetRemoval removal) {
                 PositionState position = state.getOrCreatePosition(removal.group(), removal.partition());
                 if (advanceRecordOffset(position, record.offset())) {
@@ -79,7 +83,7 @@ final class OffsetsTail {
 
     /** Applies the translator's open transaction ahead of its marker, so that the transaction can store the result. */
     void applyOpenTranslations() {
-        endTransaction(translatorId, true, Long.MAX_VALUE);
+        endTransaction(translatorId, true, PENDING_MARKER_OFFSET);
     }
 
     /** Returns where a successor must start reading if this tail has read up to {@code readOffset}. */
@@ -109,7 +113,7 @@ final class OffsetsTail {
             // The recent commits were those of members that have left, not of a consumer that uses assign().
             group.positions.values().stream()
                     .filter(position -> previousTopics.contains(position.partition.topic()))
-                    .forEach(position -> position.commitTimeMs = 0);
+                    .forEach(position -> { position.history.recordDeparture(); state.positionsToStore.add(position); });
         }
     }
 
@@ -155,11 +159,15 @@ final class OffsetsTail {
             // Clients read a negative offset as no offset.
             removeOffset(position, effectiveOffset);
         } else if (effectiveOffset < knownEndOffset) {
-            state.setCommittedOffset(position, commit.offset(), commit.metadata(), translation);
+            // A truncation can expose a commit from before a rewind. It is replaced like an outdated translation.
+boolean replaceable = translation || commit.offset() > position.history.getOffset();
+state.setCommittedOffset(position, commit.offset(), commit.metadata(), replaceable);
         } else if (translation) {
-            state.applyTranslation(position, commit);
+            // A translation is stored together with its checkpoint, unless the state topic lost its tail.
+position.rewindCheckpointLost |= effectiveOffset != PENDING_MARKER_OFFSET && logged.recordOffset() >= knownEndOffset && commit.offset() < position.committedOffset;
+state.applyTranslation(position, commit);
         } else {
-            state.applyCommit(position, commit, logged.timeMs());
+            commitApplier.applyCommit(position, commit, logged.timestampMs(), logged.timeMs());
         }
     }
 

@@ -142,7 +142,7 @@ final class PositionShard {
                 .anyMatch(position -> position.translationState == TranslationState.ACTIVE
                         && position.openCommitCount == 0
                         && !planner.hasMembers(position)
-                        && position.commitTimeMs < timeMs);
+                        && position.history.getTimeMs() < timeMs);
     }
 
     List<PositionState> takePositionsToExport() {

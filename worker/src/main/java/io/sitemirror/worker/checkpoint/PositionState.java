@@ -32,8 +32,13 @@ final class PositionState {
     /** Whether {@link #committedOffset} is a translation that no application has changed. */
     boolean imported;
 
-    /** The wall-clock time of the application's last commit. It indicates activity and never orders commits. */
-    long commitTimeMs;
+    final CommitHistory history = new CommitHistory();
+
+/** Whether a translation replaced the application's commit while the group's members were presumed dead. */
+boolean displaced;
+
+/** Whether the log has a translated rewind that the stored state lacked, so that the checkpoints predate it. */
+boolean rewindCheckpointLost;
 
     /** When all checkpoints were first found retired, or 0. */
     long retirementTimeMs;
@@ -57,8 +62,7 @@ final class PositionState {
     /** The commits in applications' open transactions. */
     int openCommitCount;
 
-    /** The own commit that a translation replaced while the group's members were presumed dead. */
-    long displacedOffset = NO_OFFSET;
+    
 
     /** If set, the topic may have been recreated before this time, and the catalog must be confirmed before use. */
     @Nullable
@@ -128,7 +132,11 @@ final class PositionState {
         return topicCheckNanos == null;
     }
 
-    boolean hasOwnCommit() {
+    boolean isSubscribed() {
+return group.getSubscribedTopics().contains(partition.topic());
+}
+
+boolean hasOwnCommit() {
         return committedOffset != NO_OFFSET && !imported;
     }
 

@@ -98,7 +98,7 @@ final class ShardSession {
     }
 
     void endTransaction(boolean commit, Runnable onSuccess) {
-        context.transactions().endTransaction(getProducer(), commit, guardTask(onSuccess), this::fail);
+        context.transactions().endTransactionOnce(getProducer(), commit, guardTask(onSuccess), this::fail);
     }
 
     void findOffsetsEpochEnd(int leaderEpoch, Consumer<LogPosition> onResult) {

@@ -60,14 +60,15 @@ final class ShardState {
         for (GroupState group : groups.values()) {
             group.applyScope(scope);
             groupsToSeed.add(group);
-            group.positions.values().forEach(this::requestEvaluation);
+            group.positions.values().forEach(this::retireCheckpointsOfRemovedSites);
+group.positions.values().forEach(this::requestEvaluation);
             positionsToExport.addAll(group.positions.values());
         }
     }
 
     /** Applies {@code newScope} and evaluates the positions that it can affect. */
     void changeScope(MirrorScope newScope) {
-        if (!newScope.groups().equals(scope.groups())) {
+        if (!newScope.groups().equals(scope.groups()) || !newScope.configuredSites().equals(scope.configuredSites())) {
             setScope(newScope);
             return;
         }
@@ -149,57 +150,10 @@ final class ShardState {
 
     /** Applies a commit of the translator. */
     void applyTranslation(PositionState position, GroupRecord.OffsetCommit commit) {
-        if (position.hasOwnCommit() && position.group.getSubscribedTopics().contains(position.partition.topic())) {
-            position.displacedOffset = position.committedOffset;
-        }
+        position.displaced |= position.hasOwnCommit() && position.isSubscribed();
         position.refreshDue = false;
         position.discardUnconvertedCommits();
         setCommittedOffset(position, commit.offset(), commit.metadata(), true);
-    }
-
-    /** Applies a commit of an application or an operator. */
-    void applyCommit(PositionState position, GroupRecord.OffsetCommit commit, long timeMs) {
-        position.commitTimeMs = timeMs;
-        if (position.displacedOffset != PositionState.NO_OFFSET) {
-            // The members are alive and have not rebalanced, so they never read the translation.
-            setUnclamped(position, null);
-            setCommittedOffset(position, position.displacedOffset, commit.metadata(), false);
-            position.displacedOffset = PositionState.NO_OFFSET;
-        }
-        if (commit.offset() == position.committedOffset && !isMetadataUpdate(position, commit)) {
-            if (position.imported) {
-                position.translationRepeated = true;
-                positionsToTranslate.add(position);
-            }
-            return;
-        }
-        if (position.committedOffset == PositionState.NO_OFFSET) {
-            groupsToSeed.add(position.group);
-        }
-        boolean rewind =
-                position.committedOffset == PositionState.NO_OFFSET || commit.offset() < position.committedOffset;
-        // Before an adoption, the commit may be another replicator's translation, which must supersede no other site.
-        boolean unadopted = scope.unadoptedCopies().contains(position.partition.topic());
-        Generation generation = Selection.assignGeneration(
-                unadopted ? List.of() : position.getGenerations(),
-                scope.site(),
-                position.group.owner,
-                position.imported,
-                rewind,
-                clock.getCurrentTimeMillis());
-        if (rewind || commit.leaderEpoch() < 0) {
-            // A reset has no leader epoch. One to a higher offset still rewinds a group whose position is clamped.
-            setUnclamped(position, null);
-        }
-        if (rewind) {
-            position.earlierUnconvertedCommit = null;
-        } else if (position.earlierUnconvertedCommit == null) {
-            position.earlierUnconvertedCommit = position.unconvertedCommit;
-        }
-        String metadata = commit.metadata().length() > Checkpoint.MAX_METADATA_LENGTH ? "" : commit.metadata();
-        position.unconvertedCommit =
-                new PositionState.LocalCommit(generation, commit.offset(), commit.leaderEpoch(), metadata);
-        setCommittedOffset(position, commit.offset(), commit.metadata(), false);
     }
 
     /** Applies the expiry or deletion of the committed offset. A translation is then committed again. */
@@ -207,7 +161,8 @@ final class ShardState {
         if (position.hasOwnCommit() || position.selectGenerations().includesSite(scope.site())) {
             retireLocalCheckpoint(position);
         }
-        position.displacedOffset = PositionState.NO_OFFSET;
+        position.displaced = false;
+position.history.clearOverrides();
         setUnclamped(position, null);
         setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
     }
@@ -217,7 +172,7 @@ final class ShardState {
         subscriptionsToStore.add(new SubscriptionKey(group, key));
         groupsToSeed.add(group);
         for (PositionState position : group.positions.values()) {
-            position.displacedOffset = PositionState.NO_OFFSET;
+            if (position.displaced) { position.displaced = false; positionsToStore.add(position); }
             if (position.translationState != TranslationState.LOCAL) {
                 positionsToTranslate.add(position);
             }
@@ -237,7 +192,8 @@ final class ShardState {
             // A new generation may be a rewind.
             setUnclamped(position, null);
         }
-        position.putCheckpoint(checkpoint);
+        position.rewindCheckpointLost = false;
+position.putCheckpoint(checkpoint);
         markChanged(position);
     }
 
@@ -254,7 +210,7 @@ final class ShardState {
         Checkpoint local = position.findCheckpoint(scope.site());
         if (local != null && local.generation().kind() != Generation.Kind.RETIRED) {
             setLocalCheckpoint(
-                    position, new Checkpoint(local.generation().toRetired(), local.position(), local.metadata()));
+                    position, local.toRetired());
         }
     }
 
@@ -300,14 +256,12 @@ final class ShardState {
         }
     }
 
-    /** An unchanged offset is progress only if it changes the metadata of this site's own, current commit. */
-    private boolean isMetadataUpdate(PositionState position, GroupRecord.OffsetCommit commit) {
-        return !position.imported
-                && commit.metadata().hashCode() != position.metadataHash
-                && position.selectGenerations().includesSite(scope.site());
-    }
+    /** A removed site sends its checkpoints to no new site, so the site at which the group is active must adopt them. */
+private void retireCheckpointsOfRemovedSites(PositionState position) {
+position.checkpoints.replaceAll(checkpoint -> scope.configuredSites().contains(checkpoint.getSite()) ? checkpoint : checkpoint.toRetired());
+}
 
-    private void markChanged(PositionState position) {
+private void markChanged(PositionState position) {
         positionsToStore.add(position);
         requestEvaluation(position);
     }

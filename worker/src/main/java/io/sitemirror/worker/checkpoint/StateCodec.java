@@ -163,8 +163,9 @@ final class StateCodec {
                     .setMetadataHash(position.metadataHash)
                     .setRecordOffset(position.recordOffset)
                     .setImported(position.imported)
-                    .setCommitTimeMs(position.commitTimeMs)
+                    .setDisplaced(position.displaced).setRewindCheckpointLost(position.rewindCheckpointLost)
                     .setRetirementTimeMs(position.retirementTimeMs);
+position.history.writeTo(stored);
             for (Checkpoint checkpoint : position.checkpoints) {
                 stored.addCheckpoints(encodeOrigin(checkpoint.position())
                         .setGenerationIndex(findOrAdd(generations, checkpoint.generation()))
@@ -189,7 +190,9 @@ final class StateCodec {
             position.metadataHash = stored.getMetadataHash();
             position.recordOffset = stored.getRecordOffset();
             position.imported = stored.getImported();
-            position.commitTimeMs = stored.getCommitTimeMs();
+            position.history.readFrom(stored);
+position.displaced = stored.getDisplaced();
+position.rewindCheckpointLost = stored.getRewindCheckpointLost();
             position.retirementTimeMs = stored.getRetirementTimeMs();
             position.unclamped = stored.hasUnclamped() ? decodeOrigin(stored.getUnclamped()) : null;
             for (StoredPositionBlock.Entry entry : stored.getCheckpointsList()) {

@@ -17,12 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which offset each position should have at this site, and whether it may be committed now. */
 final class TranslationPlanner {
-    /**
-     * A consumer that uses {@code assign()} is visible only by its commits. This timeout exceeds the default auto-commit
-     * interval of 5 s, and leaves time to translate within 10 s after such a consumer has moved away.
-     */
-    static final long ACTIVITY_TIMEOUT_MS = 7_000;
-
     /** Consumers cannot fetch a position while a transaction holds it, so transactions are kept short. */
     private static final int MAX_GROUPS_PER_TRANSACTION = 500;
 
@@ -169,9 +163,10 @@ final class TranslationPlanner {
 
     /** Returns whether the group reads the partition at this site. */
     boolean isActive(PositionState position) {
-        return hasMembers(position)
+        long nowMs = clock.getCurrentTimeMillis();
+return hasMembers(position)
                 || position.openCommitCount > 0
-                || Math.abs(clock.getCurrentTimeMillis() - position.commitTimeMs) < ACTIVITY_TIMEOUT_MS;
+                || position.history.hasRecentCommit(nowMs) || (position.hasOwnCommit() && !isPresumedDead(position.group) && position.history.isPeriodicCommitExpected(nowMs));
     }
 
     private @Nullable Write evaluatePosition(PositionState position) {
@@ -188,6 +183,7 @@ final class TranslationPlanner {
             state.retireLocalCheckpoint(position);
         }
         if (selection.independent()) {
+position.history.clearOverrides();
             state.setUnclamped(position, null);
         }
         boolean isAbsent = position.committedOffset == PositionState.NO_OFFSET;
@@ -198,7 +194,7 @@ final class TranslationPlanner {
             summary.setState(position, TranslationState.NONE, "", selection);
         } else if (kind == Generation.Kind.SEED
                 ? position.hasOwnCommit() || selection.includesSite(site)
-                : selection.includesSite(site) && (position.hasOwnCommit() || position.unconvertedCommit != null)) {
+                : isOwnCommitCurrent(position, selection)) {
             summary.setState(position, TranslationState.LOCAL, site, selection);
         } else if (!state.getScope().includesPartition(position.partition)) {
             summary.setState(
@@ -236,7 +232,12 @@ final class TranslationPlanner {
         return write != null && write.local().offset() == position.committedOffset;
     }
 
-    private @Nullable Write translatePosition(PositionState position, Selection selection) {
+    private boolean isOwnCommitCurrent(PositionState position, Selection selection) {
+String site = state.getScope().site();
+return position.unconvertedCommit != null ? selection.includesSite(site) : position.hasOwnCommit() && selection.keepsOwnCommit(site);
+}
+
+private @Nullable Write translatePosition(PositionState position, Selection selection) {
         Write write = position.confirmTopic(offsets) ? findLowestTranslation(position, selection) : null;
         if (write == null) {
             state.waitingPositions.addPosition(position);
@@ -248,7 +249,16 @@ final class TranslationPlanner {
             return null;
         }
 
-        boolean retired = selection.getKind() == Generation.Kind.RETIRED;
+        String site = state.getScope().site();
+if (position.hasOwnCommit() && selection.includesSite(site) && write.local().offset() >= position.committedOffset) {
+summary.setState(position, TranslationState.LOCAL, site, selection);
+return null;
+}
+if (position.rewindCheckpointLost && position.imported && write.local().offset() > position.committedOffset) {
+summary.setState(position, TranslationState.NONE, "", selection);
+return null;
+}
+boolean retired = selection.getKind() == Generation.Kind.RETIRED;
         if (retired
                 && position.imported
                 && write.local().kind() == LocalPosition.Kind.RAISED
@@ -322,9 +332,12 @@ final class TranslationPlanner {
     }
 
     boolean hasMembers(PositionState position) {
-        return position.group.leaderEpoch >= minMemberLeaderEpoch
-                && position.group.getSubscribedTopics().contains(position.partition.topic());
-    }
+        return !isPresumedDead(position.group) && position.isSubscribed();
+}
+
+private boolean isPresumedDead(GroupState group) {
+return group.leaderEpoch < minMemberLeaderEpoch;
+}
 
     private static TranslationState toState(LocalPosition local) {
         return switch (local.kind()) {

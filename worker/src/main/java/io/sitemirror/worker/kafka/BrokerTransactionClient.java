@@ -105,17 +105,23 @@ public final class BrokerTransactionClient implements TransactionClient {
     @Override
     public void endTransaction(
             ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
-        EndTxnRequestData data = new EndTxnRequestData()
+        createEndCall(producer, commit, onSuccess, onFailure).send();
+}
+
+@Override
+public void endTransactionOnce(ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+Call<?> call = createEndCall(producer, commit, onSuccess, onFailure);
+call.onMissingResponse = onFailure;
+call.send();
+}
+
+private Call<?> createEndCall(ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+EndTxnRequestData data = new EndTxnRequestData()
                 .setTransactionalId(producer.transactionalId())
                 .setProducerId(producer.producerId())
                 .setProducerEpoch(producer.epoch())
                 .setCommitted(commit);
-        new Call<>(
-                        producer.transactionalId(),
-                        new EndTxnRequest.Builder(data, false),
-                        response -> onSuccess.run(),
-                        onFailure)
-                .send();
+        return new Call<>(producer.transactionalId(), new EndTxnRequest.Builder(data, false), response -> onSuccess.run(), onFailure);
     }
 
     private static Map<TopicPartition, KafkaException> getRejectedPartitions(AddPartitionsToTxnResponse response) {
@@ -137,7 +143,8 @@ public final class BrokerTransactionClient implements TransactionClient {
         private final AbstractRequest.Builder<?> request;
         private final Consumer<R> onSuccess;
         private final Consumer<KafkaException> onFailure;
-        private long backoffMs = INITIAL_BACKOFF_MS;
+        private Consumer<KafkaException> onMissingResponse = this::retryOrFail;
+private long backoffMs = INITIAL_BACKOFF_MS;
 
         Call(
                 String transactionalId,
@@ -153,7 +160,7 @@ public final class BrokerTransactionClient implements TransactionClient {
         void send() {
             int connectionIndex = FIRST_CONNECTION_INDEX + Math.floorMod(transactionalId.hashCode(), CONNECTION_COUNT);
             coordinators.send(
-                    transactionalId, connectionIndex, request, timeoutMs, this::onResponse, this::retryOrFail);
+                    transactionalId, connectionIndex, request, timeoutMs, this::onResponse, onMissingResponse);
         }
 
         private void onResponse(R response) {

@@ -26,24 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One scenario per rule, on the simulated mesh. Positions are origin offsets of North's {@code orders}. */
-class PositionMirrorTest {
-    private static final String GROUP = "billing";
-    private static final String ORIGIN = "north";
-
-    private final SimulatedMesh mesh = new SimulatedMesh(1, UnaryOperator.identity());
-    private final SimulatedSite north = mesh.sites.get(0);
-    private final SimulatedSite east = mesh.sites.get(1);
-    private final SimulatedSite harbor = mesh.sites.get(2);
-
-    @BeforeEach
-    void startGroupAtNorth() {
-        mesh.sites.forEach(site -> SimulatedMesh.SITE_NAMES.forEach(origin -> site.setEndOffset(origin, 1_000)));
-        north.commitPosition(GROUP, ORIGIN, 100);
-        mesh.advanceSeconds(10);
-        assertPositions(100, 100, 100);
-    }
-
+/** One scenario per rule, on the simulated mesh. */
+class PositionMirrorTest extends PositionScenario {
     @Test
     void propagatesRewindsAndMetadata() {
         north.coordinator.commitOffset(
@@ -435,17 +419,27 @@ class PositionMirrorTest {
         assertPositions(150, 150, 150);
     }
 
-    private void startConflict() {
+    @Test
+void exportsPositionsOnlyToTheOriginAndAlongFlows() {
+mesh.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: east}]"));
+mesh.advanceSeconds(1);
+east.commitPosition("other", ORIGIN, 30);
+mesh.advanceSeconds(3);
+assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(30);
+assertThat(harbor.workers).flatMap(worker -> worker.mirror.getRunningShards()).isNotEmpty().noneMatch(shard -> shard.state.groups.containsKey("other"));
+
+mesh.config.set(TestConfigs.createThreeSites(""));
+mesh.advanceSeconds(3);
+assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(30);
+}
+
+private void startConflict() {
         for (int round = 1; round <= 3; round++) {
             east.commitPosition(GROUP, ORIGIN, 200 + round);
             commitAndWait(north, 500 + round);
         }
     }
 
-    private void commitAndWait(SimulatedSite site, long position) {
-        site.commitPosition(GROUP, ORIGIN, position);
-        mesh.advanceSeconds(2);
-    }
 
     private void removeAndWait(SimulatedSite site) {
         site.coordinator.commitOffset(GROUP, site.getPartition(ORIGIN), null);
@@ -462,9 +456,4 @@ class PositionMirrorTest {
                         ByteString.copyFrom(value.duplicate()).toByteArray());
     }
 
-    private void assertPositions(long atNorth, long atEast, long atHarbor) {
-        assertThat(mesh.sites)
-                .map(site -> site.fetchPosition(GROUP, ORIGIN))
-                .containsExactly(atNorth, atEast, atHarbor);
-    }
 }

@@ -137,17 +137,8 @@ final class SimulatedSite {
         cluster = new SimulatedCluster(mesh.simulation, mesh.random);
         coordinator =
                 new SimulatedGroupCoordinator(cluster, new SimulatedProcess(mesh.simulation, clockSkew), shardCount);
-        Map<String, RemoteTopic> copies = new HashMap<>();
-        for (String origin : SimulatedMesh.SITE_NAMES) {
-            endOffsets.put(origin, 0L);
-            String topic = getPartition(origin).topic();
-            copies.put(
-                    topic,
-                    new RemoteTopic(
-                            new OriginTopic(origin, TOPIC, TOPIC_ID, 1, Map.of()), topic, TOPIC_ID, 1, 1 << 20, true));
-        }
-        catalog = new ObservableValue<>(
-                new TopicCatalog(true, Map.of(TOPIC, copies.remove(TOPIC).origin()), copies, Map.of()));
+SimulatedMesh.SITE_NAMES.forEach(origin -> endOffsets.put(origin, 0L));
+catalog = new ObservableValue<>(createCatalog(1));
         workers.addAll(List.of(new Worker(0), new Worker(1)));
     }
 
@@ -263,7 +254,11 @@ final class SimulatedSite {
                 .toList();
     }
 
-    /** Does what {@code failover} asks of the position owners. */
+    boolean hasConflict(String group, String origin) {
+return workers.stream().flatMap(worker -> worker.mirror.getRunningShards().stream()).flatMap(shard -> shard.state.getPositions(getPartition(origin)).stream()).anyMatch(position -> position.group.name.equals(group) && !position.conflictSites.isEmpty());
+}
+
+/** Does what {@code failover} asks of the position owners. */
     void resolveConflicts(String group) {
         for (Worker worker : workers) {
             worker.mirror.getRunningShards().stream()
@@ -272,4 +267,21 @@ final class SimulatedSite {
                             shard.state.groups.get(group).positions.values().forEach(shard.state::resolveConflict));
         }
     }
+
+/** Adds partitions, which have the offsets of the first. */
+void setPartitionCount(int partitionCount) { catalog.set(createCatalog(partitionCount)); }
+
+private TopicCatalog createCatalog(int partitionCount) {
+        Map<String, RemoteTopic> copies = new HashMap<>();
+        for (String origin : SimulatedMesh.SITE_NAMES) {
+            
+            String topic = getPartition(origin).topic();
+            copies.put(
+                    topic,
+                    new RemoteTopic(
+                            new OriginTopic(origin, TOPIC, TOPIC_ID, partitionCount, Map.of()), topic, TOPIC_ID, partitionCount, 1 << 20, true));
+        }
+        return 
+                new TopicCatalog(true, Map.of(TOPIC, copies.remove(TOPIC).origin()), copies, Map.of());
+}
 }
