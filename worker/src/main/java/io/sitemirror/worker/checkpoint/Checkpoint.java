@@ -12,9 +12,11 @@ record Checkpoint(Generation generation, OriginPosition position, String metadat
                 generation, new OriginPosition(position.topicId(), position.leaderEpoch(), offset), metadata);
     }
 
-    Checkpoint toRetired() { return new Checkpoint(generation.toRetired(), position, metadata); }
+    Checkpoint toRetired() {
+        return new Checkpoint(generation.toRetired(), position, metadata);
+    }
 
-String getSite() {
+    String getSite() {
         return generation.site();
     }
 }

@@ -25,14 +25,14 @@ final class CommitApplier {
             position.displaced = false;
         }
         boolean historyChanged = commit.offset() != position.history.getOffset();
-boolean conflict = recordHistory(position, commit.offset(), timeMs);
+        boolean conflict = recordHistory(position, commit.offset(), timeMs);
         if (commit.offset() == position.committedOffset && !isRepetitionExported(position, commit)) {
             if (position.imported) {
                 position.translationRepeated = true;
-state.positionsToTranslate.add(position);
+                state.positionsToTranslate.add(position);
             }
             if (historyChanged || isActivityStored(position)) {
-                
+
                 state.positionsToStore.add(position);
             }
             return;
@@ -40,7 +40,8 @@ state.positionsToTranslate.add(position);
         if (position.committedOffset == PositionState.NO_OFFSET) {
             state.groupsToSeed.add(position.group);
         }
-        boolean rewind = position.committedOffset == PositionState.NO_OFFSET || commit.offset() < position.committedOffset;
+        boolean rewind =
+                position.committedOffset == PositionState.NO_OFFSET || commit.offset() < position.committedOffset;
         Generation generation = assignGeneration(position, rewind, conflict, timestampMs);
         if (rewind || commit.leaderEpoch() < 0) {
             // A reset has no leader epoch. One to a higher offset still rewinds a group whose position is clamped.
@@ -57,19 +58,21 @@ state.positionsToTranslate.add(position);
         state.setCommittedOffset(position, commit.offset(), commit.metadata(), false);
     }
 
-
     /** A successor does not replay an unchanged commit, and would find an {@code assign()} consumer inactive. */
-private static boolean isActivityStored(PositionState position) {
-return !position.isSubscribed() && (position.history.hasSlowInterval() || position.translationState == TranslationState.ACTIVE);
-}
+    private static boolean isActivityStored(PositionState position) {
+        return !position.isSubscribed()
+                && (position.history.hasSlowInterval() || position.translationState == TranslationState.ACTIVE);
+    }
 
-/** Records the commit of {@code offset}, and returns whether it shows that this site consumes independently. */
+    /** Records the commit of {@code offset}, and returns whether it shows that this site consumes independently. */
     private boolean recordHistory(PositionState position, long offset, long timeMs) {
         CommitHistory history = position.history;
         boolean advances = history.getOffset() != PositionState.NO_OFFSET && offset > history.getOffset();
         boolean sameConsumer = position.imported
                 ? offset >= history.getOffset() && offset < position.committedOffset
-                : position.isSubscribed() || history.hasRecentCommit(timeMs) || history.isPeriodicCommitExpected(timeMs);
+                : position.isSubscribed()
+                        || history.hasRecentCommit(timeMs)
+                        || history.isPeriodicCommitExpected(timeMs);
         boolean conflict = sameConsumer && advances && isSuperseded(position) && history.recordOverride();
         if (!sameConsumer) {
             history.clearOverrides();
@@ -85,7 +88,9 @@ return !position.isSubscribed() && (position.history.hasSlowInterval() || positi
     /** Returns whether another site committed while it knew of this site's generation, and no conflict is known. */
     private boolean isSuperseded(PositionState position) {
         Selection selection = position.selectGenerations();
-        return selection.getKind() == Generation.Kind.COMMIT && !selection.independent() && !selection.includesSite(state.getScope().site());
+        return selection.getKind() == Generation.Kind.COMMIT
+                && !selection.independent()
+                && !selection.includesSite(state.getScope().site());
     }
 
     private Generation assignGeneration(PositionState position, boolean rewind, boolean conflict, long timestampMs) {
@@ -94,8 +99,10 @@ return !position.isSubscribed() && (position.history.hasSlowInterval() || positi
         boolean unadopted = scope.unadoptedCopies().contains(position.partition.topic());
         List<Generation> known = unadopted ? List.of() : position.getGenerations();
         return conflict && !unadopted
-                ? Generation.createAfter(known, scope.site(), Generation.CONFLICT_OVERRIDE_COUNT, Generation.Kind.COMMIT, timestampMs)
-                : Selection.assignGeneration(known, scope.site(), position.group.owner, position.imported, rewind, timestampMs);
+                ? Generation.createAfter(
+                        known, scope.site(), Generation.CONFLICT_OVERRIDE_COUNT, Generation.Kind.COMMIT, timestampMs)
+                : Selection.assignGeneration(
+                        known, scope.site(), position.group.owner, position.imported, rewind, timestampMs);
     }
 
     /**
@@ -105,6 +112,8 @@ return !position.isSubscribed() && (position.history.hasSlowInterval() || positi
     private boolean isRepetitionExported(PositionState position, GroupRecord.OffsetCommit commit) {
         return position.imported
                 ? position.selectGenerations().getKind() == Generation.Kind.SEED
-                : commit.metadata().hashCode() != position.metadataHash && position.selectGenerations().includesSite(state.getScope().site());
+                : commit.metadata().hashCode() != position.metadataHash
+                        && position.selectGenerations()
+                                .includesSite(state.getScope().site());
     }
 }

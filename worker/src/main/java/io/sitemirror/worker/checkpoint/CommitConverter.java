@@ -2,17 +2,17 @@ package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
-import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Turns local commits into checkpoints in origin coordinates, and seeds partitions that have no commit. */
 final class CommitConverter {
     /** A group with commits in a smaller share of a topic is taken to read only those. This bounds the seeds' cost. */
-private static final int MAX_PARTITIONS_PER_COMMIT = 8;
+    private static final int MAX_PARTITIONS_PER_COMMIT = 8;
 
-private final ShardState state;
+    private final ShardState state;
     private final OffsetTranslator offsets;
 
     CommitConverter(ShardState state, OffsetTranslator offsets) {
@@ -35,8 +35,11 @@ private final ShardState state;
         for (GroupState group : ShardState.drainQueue(state.groupsToSeed)) {
             // A group that never commits chooses its start at every restart, and does so at another site too.
             if (group.included && !group.getTopicsToSeed().isEmpty() && group.hasCommit()) {
-                group.getTopicsToSeed().forEach(topic -> seedTopic(group, topic, true)); }
-if (group.included) { seedAssignedTopics(group); }
+                group.getTopicsToSeed().forEach(topic -> seedTopic(group, topic, true));
+            }
+            if (group.included) {
+                seedAssignedTopics(group);
+            }
         }
     }
 
@@ -59,18 +62,20 @@ if (group.included) { seedAssignedTopics(group); }
     }
 
     /** Brokers do not know the partitions of an {@code assign()} consumer, so they are inferred from its commits. */
-private void seedAssignedTopics(GroupState group) {
-Map<String, Long> commitCounts = group.positions.values().stream().filter(PositionState::hasOwnCommit).collect(Collectors.groupingBy(position -> position.partition.topic(), Collectors.counting()));
-commitCounts.forEach((name, commitCount) -> {
-MirrorScope.Topic topic = state.getScope().topics().get(name);
-if (topic != null && commitCount * MAX_PARTITIONS_PER_COMMIT >= topic.partitionCount()) {
-seedTopic(group, name, false);
-}
-});
-}
+    private void seedAssignedTopics(GroupState group) {
+        Map<String, Long> commitCounts = group.positions.values().stream()
+                .filter(PositionState::hasOwnCommit)
+                .collect(Collectors.groupingBy(position -> position.partition.topic(), Collectors.counting()));
+        commitCounts.forEach((name, commitCount) -> {
+            MirrorScope.Topic topic = state.getScope().topics().get(name);
+            if (topic != null && commitCount * MAX_PARTITIONS_PER_COMMIT >= topic.partitionCount()) {
+                seedTopic(group, name, false);
+            }
+        });
+    }
 
-/** Unless the topic is {@code subscribed}, an offset that expired or was deleted is not replaced by a seed. */
-private void seedTopic(GroupState group, String name, boolean subscribed) {
+    /** Unless the topic is {@code subscribed}, an offset that expired or was deleted is not replaced by a seed. */
+    private void seedTopic(GroupState group, String name, boolean subscribed) {
         MirrorScope.Topic topic = state.getScope().topics().get(name);
         if (topic == null) {
             return;
@@ -78,7 +83,8 @@ private void seedTopic(GroupState group, String name, boolean subscribed) {
         OriginPosition start = new OriginPosition(topic.originId(), OriginPosition.UNKNOWN_EPOCH, 0);
         for (int index = 0; index < topic.partitionCount(); index++) {
             PositionState position = state.getOrCreatePosition(group.name, new TopicPartition(name, index));
-            if (position.committedOffset == PositionState.NO_OFFSET && (subscribed || position.checkpoints.isEmpty())
+            if (position.committedOffset == PositionState.NO_OFFSET
+                    && (subscribed || position.checkpoints.isEmpty())
                     && position.selectGenerations().getKind() == Generation.Kind.RETIRED) {
                 state.setLocalCheckpoint(
                         position, new Checkpoint(state.createGeneration(position, Generation.Kind.SEED), start, ""));

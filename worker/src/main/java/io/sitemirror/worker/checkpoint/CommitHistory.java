@@ -46,7 +46,8 @@ final class CommitHistory {
 
     /** Returns whether the consumer commits at a slow, regular interval and has not missed a commit. */
     boolean isPeriodicCommitExpected(long nowMs) {
-        return periodic && Math.abs(nowMs - timeMs) < slowIntervalMs + Math.min(2 * getToleranceMs(), ACTIVITY_TIMEOUT_MS);
+        return periodic
+                && Math.abs(nowMs - timeMs) < slowIntervalMs + Math.min(2 * getToleranceMs(), ACTIVITY_TIMEOUT_MS);
     }
 
     /** Records a commit. The interval of a group that {@code hasMembers} is not needed, and is not measured. */
@@ -78,7 +79,10 @@ final class CommitHistory {
     }
 
     void writeTo(StoredPositionBlock.Position.Builder stored) {
-        stored.setCommitTimeMs(timeMs).setSlowIntervalMs(slowIntervalMs).setPeriodic(periodic).setOverrideCount(overrideCount)
+        stored.setCommitTimeMs(timeMs)
+                .setSlowIntervalMs(slowIntervalMs)
+                .setPeriodic(periodic)
+                .setOverrideCount(overrideCount)
                 .setApplicationOffsetDelta(offset - stored.getCommittedOffset());
     }
 

@@ -1,12 +1,12 @@
 package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.worker.proto.CheckpointGeneration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.Collections;
 
 /**
  * The causal version of one site's checkpoint. Within a generation the position only advances.
@@ -66,20 +66,23 @@ record Generation(String site, Map<String, Long> counters, int overrideCount, Ki
     }
 
     /** Returns whether both descend from a generation of one site, as those of one moving group do. */
-boolean sharesAncestor(Generation other) {
-return !Collections.disjoint(counters.keySet(), other.counters.keySet());
-}
+    boolean sharesAncestor(Generation other) {
+        return !Collections.disjoint(counters.keySet(), other.counters.keySet());
+    }
 
-Generation toRetired() {
+    Generation toRetired() {
         return new Generation(site, counters, overrideCount, Kind.RETIRED);
     }
 
     /** Returns whether {@code known} has, for each site, the generation that this one knew or a later one. */
-boolean hasAllAncestorsIn(List<Generation> known) {
-return counters.entrySet().stream().allMatch(counter -> known.stream().anyMatch(other -> other.site.equals(counter.getKey()) && other.counters.getOrDefault(other.site, 0L) >= counter.getValue()));
-}
+    boolean hasAllAncestorsIn(List<Generation> known) {
+        return counters.entrySet().stream()
+                .allMatch(counter -> known.stream()
+                        .anyMatch(other -> other.site.equals(counter.getKey())
+                                && other.counters.getOrDefault(other.site, 0L) >= counter.getValue()));
+    }
 
-private boolean includes(Generation other) {
+    private boolean includes(Generation other) {
         return counters.getOrDefault(other.site, 0L) >= other.counters.getOrDefault(other.site, 0L);
     }
 }

@@ -22,16 +22,33 @@ import org.jspecify.annotations.Nullable;
  * @param topics origin topics and copies, by local name
  * @param unadoptedCopies the copies that another replicator may still write
  */
-record MirrorScope(String site, Set<String> configuredSites, GroupsConfig groups, Map<String, Topic> topics, Set<String> unadoptedCopies) {
+record MirrorScope(
+        String site,
+        Set<String> configuredSites,
+        GroupsConfig groups,
+        Map<String, Topic> topics,
+        Set<String> unadoptedCopies) {
     /** A local topic. Positions in it are sent only to the sites in {@code targets}. */
     record Topic(
-            String originSite, String originName, Uuid originId, Uuid localId, int partitionCount, Set<String> targets) {}
+            String originSite,
+            String originName,
+            Uuid originId,
+            Uuid localId,
+            int partitionCount,
+            Set<String> targets) {}
 
     static MirrorScope of(String site, MirrorConfig config, TopicCatalog catalog) {
         Map<String, Topic> topics = new HashMap<>();
         catalog.exportedTopics()
                 .forEach((name, topic) -> topics.put(
-                        name, new Topic(site, name, topic.topicId(), topic.topicId(), topic.partitionCount(), findTargets(config, site, name))));
+                        name,
+                        new Topic(
+                                site,
+                                name,
+                                topic.topicId(),
+                                topic.topicId(),
+                                topic.partitionCount(),
+                                findTargets(config, site, name))));
         catalog.remoteTopics()
                 .forEach((name, topic) -> topics.put(
                         name,
@@ -41,7 +58,12 @@ record MirrorScope(String site, Set<String> configuredSites, GroupsConfig groups
                                 topic.origin().topicId(),
                                 topic.topicId(),
                                 topic.partitionCount(),
-                                config.topics().isIncluded(topic.origin().name()) ? findTargets(config, topic.origin().site(), topic.origin().name()) : Set.of())));
+                                config.topics().isIncluded(topic.origin().name())
+                                        ? findTargets(
+                                                config,
+                                                topic.origin().site(),
+                                                topic.origin().name())
+                                        : Set.of())));
         Set<String> unadoptedCopies = catalog.excludedTopics().keySet().stream()
                 .filter(name -> config.migration().adoptTopics()
                         && config.getOtherSites(site).stream().anyMatch(origin -> name.startsWith(origin + ".")))
@@ -83,13 +105,18 @@ record MirrorScope(String site, Set<String> configuredSites, GroupsConfig groups
                 : new OriginPartition(topic.originSite(), topic.originName(), partition.partition());
     }
 
-/** Returns whether {@code target} may learn of {@code group}. The topics of a share group are unknown. */
-boolean exportsGroup(GroupState group, String target) {
-Stream<String> names = group.isShareGroup() ? topics.keySet().stream() : group.positions.keySet().stream().map(TopicPartition::topic);
-return names.map(topics::get).anyMatch(topic -> topic != null && topic.targets().contains(target));
-}
+    /** Returns whether {@code target} may learn of {@code group}. The topics of a share group are unknown. */
+    boolean exportsGroup(GroupState group, String target) {
+        Stream<String> names = group.isShareGroup()
+                ? topics.keySet().stream()
+                : group.positions.keySet().stream().map(TopicPartition::topic);
+        return names.map(topics::get)
+                .anyMatch(topic -> topic != null && topic.targets().contains(target));
+    }
 
-private static Set<String> findTargets(MirrorConfig config, String origin, String topic) {
-return config.sites().keySet().stream().filter(target -> target.equals(origin) || config.hasFlow(origin, target, topic)).collect(Collectors.toUnmodifiableSet());
-}
+    private static Set<String> findTargets(MirrorConfig config, String origin, String topic) {
+        return config.sites().keySet().stream()
+                .filter(target -> target.equals(origin) || config.hasFlow(origin, target, topic))
+                .collect(Collectors.toUnmodifiableSet());
+    }
 }

@@ -21,16 +21,16 @@ import org.slf4j.LoggerFactory;
  */
 final class OffsetsTail {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetsTail.class);
-private static final long PENDING_MARKER_OFFSET = Long.MAX_VALUE;
+    private static final long PENDING_MARKER_OFFSET = Long.MAX_VALUE;
 
     /** {@code timestampMs} is the record's timestamp, and {@code timeMs} is when the commit counts as activity. */
-private record LoggedCommit(GroupRecord.OffsetCommit commit, long recordOffset, long timestampMs, long timeMs) {}
+    private record LoggedCommit(GroupRecord.OffsetCommit commit, long recordOffset, long timestampMs, long timeMs) {}
 
     private record OpenTransaction(long firstOffset, Map<PositionState, LoggedCommit> commits) {}
 
     private final Map<Long, OpenTransaction> openTransactions = new HashMap<>();
     private final ShardState state;
-private final CommitApplier commitApplier;
+    private final CommitApplier commitApplier;
     private final Scheduler clock;
     private final long translatorId;
     private final long knownEndOffset;
@@ -43,7 +43,7 @@ private final CommitApplier commitApplier;
      */
     OffsetsTail(ShardState state, Scheduler clock, long translatorId, long knownEndOffset) {
         this.state = state;
-commitApplier = new CommitApplier(state);
+        commitApplier = new CommitApplier(state);
         this.clock = clock;
         this.translatorId = translatorId;
         this.knownEndOffset = knownEndOffset;
@@ -63,7 +63,8 @@ commitApplier = new CommitApplier(state);
                         new LoggedCommit(
                                 commit,
                                 record.offset(),
-                                record.timestamp(), historical ? record.timestamp() : clock.getCurrentTimeMillis()));
+                                record.timestamp(),
+                                historical ? record.timestamp() : clock.getCurrentTimeMillis()));
             } else if (content instanceof GroupRecord.OffsetRemoval removal) {
                 PositionState position = state.getOrCreatePosition(removal.group(), removal.partition());
                 if (advanceRecordOffset(position, record.offset())) {
@@ -113,7 +114,10 @@ commitApplier = new CommitApplier(state);
             // The recent commits were those of members that have left, not of a consumer that uses assign().
             group.positions.values().stream()
                     .filter(position -> previousTopics.contains(position.partition.topic()))
-                    .forEach(position -> { position.history.recordDeparture(); state.positionsToStore.add(position); });
+                    .forEach(position -> {
+                        position.history.recordDeparture();
+                        state.positionsToStore.add(position);
+                    });
         }
     }
 
@@ -160,12 +164,14 @@ commitApplier = new CommitApplier(state);
             removeOffset(position, effectiveOffset);
         } else if (effectiveOffset < knownEndOffset) {
             // A truncation can expose a commit from before a rewind. It is replaced like an outdated translation.
-boolean replaceable = translation || commit.offset() > position.history.getOffset();
-state.setCommittedOffset(position, commit.offset(), commit.metadata(), replaceable);
+            boolean replaceable = translation || commit.offset() > position.history.getOffset();
+            state.setCommittedOffset(position, commit.offset(), commit.metadata(), replaceable);
         } else if (translation) {
             // A translation is stored together with its checkpoint, unless the state topic lost its tail.
-position.rewindCheckpointLost |= effectiveOffset != PENDING_MARKER_OFFSET && logged.recordOffset() >= knownEndOffset && commit.offset() < position.committedOffset;
-state.applyTranslation(position, commit);
+            position.rewindCheckpointLost |= effectiveOffset != PENDING_MARKER_OFFSET
+                    && logged.recordOffset() >= knownEndOffset
+                    && commit.offset() < position.committedOffset;
+            state.applyTranslation(position, commit);
         } else {
             commitApplier.applyCommit(position, commit, logged.timestampMs(), logged.timeMs());
         }

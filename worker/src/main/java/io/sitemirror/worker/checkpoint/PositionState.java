@@ -34,11 +34,11 @@ final class PositionState {
 
     final CommitHistory history = new CommitHistory();
 
-/** Whether a translation replaced the application's commit while the group's members were presumed dead. */
-boolean displaced;
+    /** Whether a translation replaced the application's commit while the group's members were presumed dead. */
+    boolean displaced;
 
-/** Whether the log has a translated rewind that the stored state lacked, so that the checkpoints predate it. */
-boolean rewindCheckpointLost;
+    /** Whether the log has a translated rewind that the stored state lacked, so that the checkpoints predate it. */
+    boolean rewindCheckpointLost;
 
     /** When all checkpoints were first found retired, or 0. */
     long retirementTimeMs;
@@ -61,8 +61,6 @@ boolean rewindCheckpointLost;
 
     /** The commits in applications' open transactions. */
     int openCommitCount;
-
-    
 
     /** If set, the topic may have been recreated before this time, and the catalog must be confirmed before use. */
     @Nullable
@@ -133,10 +131,10 @@ boolean rewindCheckpointLost;
     }
 
     boolean isSubscribed() {
-return group.getSubscribedTopics().contains(partition.topic());
-}
+        return group.getSubscribedTopics().contains(partition.topic());
+    }
 
-boolean hasOwnCommit() {
+    boolean hasOwnCommit() {
         return committedOffset != NO_OFFSET && !imported;
     }
 

@@ -77,7 +77,8 @@ final class PositionsServer implements Requests.Handler {
                     shard, context.offsets(), context.scheduler().getNanoTime());
             for (GroupState group : shard.state.groups.values()) {
                 if (!group.included
-                        || !selector.test(group.name) || !(peerSite.equals(site) || shard.state.getScope().exportsGroup(group, peerSite))
+                        || !selector.test(group.name)
+                        || !(peerSite.equals(site) || shard.state.getScope().exportsGroup(group, peerSite))
                         || (group.positions.isEmpty() && !group.isShareGroup())) {
                     continue;
                 }

@@ -25,9 +25,11 @@ record Selection(List<Generation> winners, boolean independent) {
         List<Generation> latest = findLatest(generations);
         if (latest.stream().anyMatch(generation -> generation.overrideCount() >= Generation.CONFLICT_OVERRIDE_COUNT)) {
             List<Generation> overridden = findOverridden(generations, latest);
-List<Generation> participants = generations.stream()
+            List<Generation> participants = generations.stream()
                     .filter(generation -> generation.kind() == Generation.Kind.COMMIT
-                            && (generation.overrideCount() > 0 || latest.contains(generation) || overridden.contains(generation)))
+                            && (generation.overrideCount() > 0
+                                    || latest.contains(generation)
+                                    || overridden.contains(generation)))
                     .toList();
             List<Generation> preferred = participants.stream()
                     .filter(generation -> generation.site().equals(owner))
@@ -109,25 +111,30 @@ List<Generation> participants = generations.stream()
     }
 
     /**
- * Returns whether the commit of {@code site} stays although another winner may be lower. A concurrent generation of
- * the same moving group may contain a rewind; that of an independent consumer is irrelevant to this site.
- */
-boolean keepsOwnCommit(String site) {
-for (Generation own : winners) {
-if (own.site().equals(site)) {
-return independent || winners.size() == 1 || winners.stream().filter(own::sharesAncestor).count() == 1;
-}
-}
-return false;
-}
+     * Returns whether the commit of {@code site} stays although another winner may be lower. A concurrent generation of
+     * the same moving group may contain a rewind; that of an independent consumer is irrelevant to this site.
+     */
+    boolean keepsOwnCommit(String site) {
+        for (Generation own : winners) {
+            if (own.site().equals(site)) {
+                return independent
+                        || winners.size() == 1
+                        || winners.stream().filter(own::sharesAncestor).count() == 1;
+            }
+        }
+        return false;
+    }
 
-/** Returns the direct predecessors of a single {@code latest} generation, if they have arrived. */
-private static List<Generation> findOverridden(List<Generation> generations, List<Generation> latest) {
-return latest.size() == 1 && latest.get(0).hasAllAncestorsIn(generations)
- ? findLatest(generations.stream().filter(generation -> !latest.contains(generation)).toList()) : List.of();
-}
+    /** Returns the direct predecessors of a single {@code latest} generation, if they have arrived. */
+    private static List<Generation> findOverridden(List<Generation> generations, List<Generation> latest) {
+        return latest.size() == 1 && latest.get(0).hasAllAncestorsIn(generations)
+                ? findLatest(generations.stream()
+                        .filter(generation -> !latest.contains(generation))
+                        .toList())
+                : List.of();
+    }
 
-private static List<Generation> findLatest(List<Generation> generations) {
+    private static List<Generation> findLatest(List<Generation> generations) {
         List<Generation> latest = new ArrayList<>(generations);
         generations.forEach(generation -> latest.removeIf(generation::supersedes));
         // Only counters that were reused after a loss of state can form a cycle.

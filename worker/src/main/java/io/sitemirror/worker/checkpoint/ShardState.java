@@ -61,14 +61,15 @@ final class ShardState {
             group.applyScope(scope);
             groupsToSeed.add(group);
             group.positions.values().forEach(this::retireCheckpointsOfRemovedSites);
-group.positions.values().forEach(this::requestEvaluation);
+            group.positions.values().forEach(this::requestEvaluation);
             positionsToExport.addAll(group.positions.values());
         }
     }
 
     /** Applies {@code newScope} and evaluates the positions that it can affect. */
     void changeScope(MirrorScope newScope) {
-        if (!newScope.groups().equals(scope.groups()) || !newScope.configuredSites().equals(scope.configuredSites())) {
+        if (!newScope.groups().equals(scope.groups())
+                || !newScope.configuredSites().equals(scope.configuredSites())) {
             setScope(newScope);
             return;
         }
@@ -162,7 +163,7 @@ group.positions.values().forEach(this::requestEvaluation);
             retireLocalCheckpoint(position);
         }
         position.displaced = false;
-position.history.clearOverrides();
+        position.history.clearOverrides();
         setUnclamped(position, null);
         setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
     }
@@ -172,7 +173,10 @@ position.history.clearOverrides();
         subscriptionsToStore.add(new SubscriptionKey(group, key));
         groupsToSeed.add(group);
         for (PositionState position : group.positions.values()) {
-            if (position.displaced) { position.displaced = false; positionsToStore.add(position); }
+            if (position.displaced) {
+                position.displaced = false;
+                positionsToStore.add(position);
+            }
             if (position.translationState != TranslationState.LOCAL) {
                 positionsToTranslate.add(position);
             }
@@ -193,7 +197,7 @@ position.history.clearOverrides();
             setUnclamped(position, null);
         }
         position.rewindCheckpointLost = false;
-position.putCheckpoint(checkpoint);
+        position.putCheckpoint(checkpoint);
         markChanged(position);
     }
 
@@ -209,8 +213,7 @@ position.putCheckpoint(checkpoint);
         position.discardUnconvertedCommits();
         Checkpoint local = position.findCheckpoint(scope.site());
         if (local != null && local.generation().kind() != Generation.Kind.RETIRED) {
-            setLocalCheckpoint(
-                    position, local.toRetired());
+            setLocalCheckpoint(position, local.toRetired());
         }
     }
 
@@ -257,11 +260,12 @@ position.putCheckpoint(checkpoint);
     }
 
     /** A removed site sends its checkpoints to no new site, so the site at which the group is active must adopt them. */
-private void retireCheckpointsOfRemovedSites(PositionState position) {
-position.checkpoints.replaceAll(checkpoint -> scope.configuredSites().contains(checkpoint.getSite()) ? checkpoint : checkpoint.toRetired());
-}
+    private void retireCheckpointsOfRemovedSites(PositionState position) {
+        position.checkpoints.replaceAll(checkpoint ->
+                scope.configuredSites().contains(checkpoint.getSite()) ? checkpoint : checkpoint.toRetired());
+    }
 
-private void markChanged(PositionState position) {
+    private void markChanged(PositionState position) {
         positionsToStore.add(position);
         requestEvaluation(position);
     }

@@ -163,9 +163,10 @@ final class StateCodec {
                     .setMetadataHash(position.metadataHash)
                     .setRecordOffset(position.recordOffset)
                     .setImported(position.imported)
-                    .setDisplaced(position.displaced).setRewindCheckpointLost(position.rewindCheckpointLost)
+                    .setDisplaced(position.displaced)
+                    .setRewindCheckpointLost(position.rewindCheckpointLost)
                     .setRetirementTimeMs(position.retirementTimeMs);
-position.history.writeTo(stored);
+            position.history.writeTo(stored);
             for (Checkpoint checkpoint : position.checkpoints) {
                 stored.addCheckpoints(encodeOrigin(checkpoint.position())
                         .setGenerationIndex(findOrAdd(generations, checkpoint.generation()))
@@ -191,8 +192,8 @@ position.history.writeTo(stored);
             position.recordOffset = stored.getRecordOffset();
             position.imported = stored.getImported();
             position.history.readFrom(stored);
-position.displaced = stored.getDisplaced();
-position.rewindCheckpointLost = stored.getRewindCheckpointLost();
+            position.displaced = stored.getDisplaced();
+            position.rewindCheckpointLost = stored.getRewindCheckpointLost();
             position.retirementTimeMs = stored.getRetirementTimeMs();
             position.unclamped = stored.hasUnclamped() ? decodeOrigin(stored.getUnclamped()) : null;
             for (StoredPositionBlock.Entry entry : stored.getCheckpointsList()) {

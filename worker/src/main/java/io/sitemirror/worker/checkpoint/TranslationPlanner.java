@@ -164,9 +164,12 @@ final class TranslationPlanner {
     /** Returns whether the group reads the partition at this site. */
     boolean isActive(PositionState position) {
         long nowMs = clock.getCurrentTimeMillis();
-return hasMembers(position)
+        return hasMembers(position)
                 || position.openCommitCount > 0
-                || position.history.hasRecentCommit(nowMs) || (position.hasOwnCommit() && !isPresumedDead(position.group) && position.history.isPeriodicCommitExpected(nowMs));
+                || position.history.hasRecentCommit(nowMs)
+                || (position.hasOwnCommit()
+                        && !isPresumedDead(position.group)
+                        && position.history.isPeriodicCommitExpected(nowMs));
     }
 
     private @Nullable Write evaluatePosition(PositionState position) {
@@ -183,7 +186,7 @@ return hasMembers(position)
             state.retireLocalCheckpoint(position);
         }
         if (selection.independent()) {
-position.history.clearOverrides();
+            position.history.clearOverrides();
             state.setUnclamped(position, null);
         }
         boolean isAbsent = position.committedOffset == PositionState.NO_OFFSET;
@@ -233,11 +236,13 @@ position.history.clearOverrides();
     }
 
     private boolean isOwnCommitCurrent(PositionState position, Selection selection) {
-String site = state.getScope().site();
-return position.unconvertedCommit != null ? selection.includesSite(site) : position.hasOwnCommit() && selection.keepsOwnCommit(site);
-}
+        String site = state.getScope().site();
+        return position.unconvertedCommit != null
+                ? selection.includesSite(site)
+                : position.hasOwnCommit() && selection.keepsOwnCommit(site);
+    }
 
-private @Nullable Write translatePosition(PositionState position, Selection selection) {
+    private @Nullable Write translatePosition(PositionState position, Selection selection) {
         Write write = position.confirmTopic(offsets) ? findLowestTranslation(position, selection) : null;
         if (write == null) {
             state.waitingPositions.addPosition(position);
@@ -250,15 +255,17 @@ private @Nullable Write translatePosition(PositionState position, Selection sele
         }
 
         String site = state.getScope().site();
-if (position.hasOwnCommit() && selection.includesSite(site) && write.local().offset() >= position.committedOffset) {
-summary.setState(position, TranslationState.LOCAL, site, selection);
-return null;
-}
-if (position.rewindCheckpointLost && position.imported && write.local().offset() > position.committedOffset) {
-summary.setState(position, TranslationState.NONE, "", selection);
-return null;
-}
-boolean retired = selection.getKind() == Generation.Kind.RETIRED;
+        if (position.hasOwnCommit()
+                && selection.includesSite(site)
+                && write.local().offset() >= position.committedOffset) {
+            summary.setState(position, TranslationState.LOCAL, site, selection);
+            return null;
+        }
+        if (position.rewindCheckpointLost && position.imported && write.local().offset() > position.committedOffset) {
+            summary.setState(position, TranslationState.NONE, "", selection);
+            return null;
+        }
+        boolean retired = selection.getKind() == Generation.Kind.RETIRED;
         if (retired
                 && position.imported
                 && write.local().kind() == LocalPosition.Kind.RAISED
@@ -333,11 +340,11 @@ boolean retired = selection.getKind() == Generation.Kind.RETIRED;
 
     boolean hasMembers(PositionState position) {
         return !isPresumedDead(position.group) && position.isSubscribed();
-}
+    }
 
-private boolean isPresumedDead(GroupState group) {
-return group.leaderEpoch < minMemberLeaderEpoch;
-}
+    private boolean isPresumedDead(GroupState group) {
+        return group.leaderEpoch < minMemberLeaderEpoch;
+    }
 
     private static TranslationState toState(LocalPosition local) {
         return switch (local.kind()) {

@@ -106,22 +106,28 @@ public final class BrokerTransactionClient implements TransactionClient {
     public void endTransaction(
             ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
         createEndCall(producer, commit, onSuccess, onFailure).send();
-}
+    }
 
-@Override
-public void endTransactionOnce(ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
-Call<?> call = createEndCall(producer, commit, onSuccess, onFailure);
-call.onMissingResponse = onFailure;
-call.send();
-}
+    @Override
+    public void endTransactionOnce(
+            ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+        Call<?> call = createEndCall(producer, commit, onSuccess, onFailure);
+        call.onMissingResponse = onFailure;
+        call.send();
+    }
 
-private Call<?> createEndCall(ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
-EndTxnRequestData data = new EndTxnRequestData()
+    private Call<?> createEndCall(
+            ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+        EndTxnRequestData data = new EndTxnRequestData()
                 .setTransactionalId(producer.transactionalId())
                 .setProducerId(producer.producerId())
                 .setProducerEpoch(producer.epoch())
                 .setCommitted(commit);
-        return new Call<>(producer.transactionalId(), new EndTxnRequest.Builder(data, false), response -> onSuccess.run(), onFailure);
+        return new Call<>(
+                producer.transactionalId(),
+                new EndTxnRequest.Builder(data, false),
+                response -> onSuccess.run(),
+                onFailure);
     }
 
     private static Map<TopicPartition, KafkaException> getRejectedPartitions(AddPartitionsToTxnResponse response) {
@@ -144,7 +150,7 @@ EndTxnRequestData data = new EndTxnRequestData()
         private final Consumer<R> onSuccess;
         private final Consumer<KafkaException> onFailure;
         private Consumer<KafkaException> onMissingResponse = this::retryOrFail;
-private long backoffMs = INITIAL_BACKOFF_MS;
+        private long backoffMs = INITIAL_BACKOFF_MS;
 
         Call(
                 String transactionalId,

@@ -39,9 +39,10 @@ public interface TransactionClient {
     void endTransaction(
             ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure);
 
-/**
- * As {@link #endTransaction}, but fails instead of resending a request that got no response. That request could
- * still end the epoch's next transaction, so the caller must get a new epoch after {@code onFailure}.
- */
-void endTransactionOnce(ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure);
+    /**
+     * As {@link #endTransaction}, but fails instead of resending a request that got no response. That request could
+     * still end the epoch's next transaction, so the caller must get a new epoch after {@code onFailure}.
+     */
+    void endTransactionOnce(
+            ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure);
 }

@@ -16,12 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -420,26 +418,28 @@ class PositionMirrorTest extends PositionScenario {
     }
 
     @Test
-void exportsPositionsOnlyToTheOriginAndAlongFlows() {
-mesh.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: east}]"));
-mesh.advanceSeconds(1);
-east.commitPosition("other", ORIGIN, 30);
-mesh.advanceSeconds(3);
-assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(30);
-assertThat(harbor.workers).flatMap(worker -> worker.mirror.getRunningShards()).isNotEmpty().noneMatch(shard -> shard.state.groups.containsKey("other"));
+    void exportsPositionsOnlyToTheOriginAndAlongFlows() {
+        mesh.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: east}]"));
+        mesh.advanceSeconds(1);
+        east.commitPosition("other", ORIGIN, 30);
+        mesh.advanceSeconds(3);
+        assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(30);
+        assertThat(harbor.workers)
+                .flatMap(worker -> worker.mirror.getRunningShards())
+                .isNotEmpty()
+                .noneMatch(shard -> shard.state.groups.containsKey("other"));
 
-mesh.config.set(TestConfigs.createThreeSites(""));
-mesh.advanceSeconds(3);
-assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(30);
-}
+        mesh.config.set(TestConfigs.createThreeSites(""));
+        mesh.advanceSeconds(3);
+        assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(30);
+    }
 
-private void startConflict() {
+    private void startConflict() {
         for (int round = 1; round <= 3; round++) {
             east.commitPosition(GROUP, ORIGIN, 200 + round);
             commitAndWait(north, 500 + round);
         }
     }
-
 
     private void removeAndWait(SimulatedSite site) {
         site.coordinator.commitOffset(GROUP, site.getPartition(ORIGIN), null);
@@ -455,5 +455,4 @@ private void startConflict() {
                 : ClampedPosition.decodeValue(
                         ByteString.copyFrom(value.duplicate()).toByteArray());
     }
-
 }

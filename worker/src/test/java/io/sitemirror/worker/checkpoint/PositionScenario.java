@@ -33,5 +33,4 @@ abstract class PositionScenario {
                 .map(site -> site.fetchPosition(GROUP, ORIGIN))
                 .containsExactly(atNorth, atEast, atHarbor);
     }
-
 }

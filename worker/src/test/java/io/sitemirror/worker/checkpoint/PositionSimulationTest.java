@@ -85,9 +85,9 @@ class PositionSimulationTest {
             if (random.nextBoolean()) {
                 runSingleMove();
             }
-moveUnderFaults();
-mesh.advanceSeconds(10);
-consumers.values().forEach(SimulatedConsumer::checkLastRewind);
+            moveUnderFaults();
+            mesh.advanceSeconds(10);
+            consumers.values().forEach(SimulatedConsumer::checkLastRewind);
         }
 
         /** The order of all commits is causal, so every site must converge without any further commit. */
@@ -116,14 +116,14 @@ consumers.values().forEach(SimulatedConsumer::checkLastRewind);
 
         /** Moves outrun checkpoints, so commits are concurrent and may be taken for independent consumers. */
         private void runArbitraryMoves() {
-moveUnderFaults();
-mesh.advanceSeconds(7);
-commitProgress();
-consumers.values().forEach(SimulatedConsumer::resolveConflicts);
-runSteadyState();
-}
+            moveUnderFaults();
+            mesh.advanceSeconds(7);
+            commitProgress();
+            consumers.values().forEach(SimulatedConsumer::resolveConflicts);
+            runSteadyState();
+        }
 
-private void moveUnderFaults() {
+        private void moveUnderFaults() {
             for (int moveCount = 0; moveCount < 4; moveCount++) {
                 runFaultySteps(true);
                 consumers.values().forEach(consumer -> consumer.moveTo(drawSite(), false));

@@ -25,9 +25,9 @@ final class SimulatedConsumer {
     private final Map<String, Set<Long>> latestCommits = new HashMap<>();
 
     /** By origin, the highest commit since one last lowered a site's offset. */
-private final Map<String, Long> maxCommitsSinceRewind = new HashMap<>();
+    private final Map<String, Long> maxCommitsSinceRewind = new HashMap<>();
 
-private SimulatedSite site;
+    private SimulatedSite site;
     private long joinOffset = Long.MAX_VALUE;
 
     SimulatedConsumer(String group, SimulatedMesh mesh, SimulatedSite site, boolean usesMembership) {
@@ -108,17 +108,19 @@ private SimulatedSite site;
     }
 
     /** Even if commits were concurrent, every other site has applied the last rewind or reports a conflict. */
-void checkLastRewind() {
-maxCommitsSinceRewind.forEach((origin, maxCommit) -> {
-for (SimulatedSite target : mesh.sites) {
-if (!target.equals(site) && !target.hasConflict(group, origin)) {
-assertThat(target.fetchPosition(group, origin)).as("Rewind: %s, origin %s, at %s, consuming at %s", group, origin, target.name, site.name).isBetween(0L, maxCommit);
-}
-}
-});
-}
+    void checkLastRewind() {
+        maxCommitsSinceRewind.forEach((origin, maxCommit) -> {
+            for (SimulatedSite target : mesh.sites) {
+                if (!target.equals(site) && !target.hasConflict(group, origin)) {
+                    assertThat(target.fetchPosition(group, origin))
+                            .as("Rewind: %s, origin %s, at %s, consuming at %s", group, origin, target.name, site.name)
+                            .isBetween(0L, maxCommit);
+                }
+            }
+        });
+    }
 
-void resolveConflicts() {
+    void resolveConflicts() {
         site.resolveConflicts(group);
     }
 
@@ -140,8 +142,10 @@ void resolveConflicts() {
     }
 
     private void commitPosition(String origin, long position) {
-if (position < site.fetchPosition(group, origin)) { maxCommitsSinceRewind.remove(origin); }
-maxCommitsSinceRewind.merge(origin, position, Math::max);
+        if (position < site.fetchPosition(group, origin)) {
+            maxCommitsSinceRewind.remove(origin);
+        }
+        maxCommitsSinceRewind.merge(origin, position, Math::max);
         if (position != site.fetchPosition(group, origin)) {
             latestCommits.put(origin, new HashSet<>());
         }

@@ -137,8 +137,8 @@ final class SimulatedSite {
         cluster = new SimulatedCluster(mesh.simulation, mesh.random);
         coordinator =
                 new SimulatedGroupCoordinator(cluster, new SimulatedProcess(mesh.simulation, clockSkew), shardCount);
-SimulatedMesh.SITE_NAMES.forEach(origin -> endOffsets.put(origin, 0L));
-catalog = new ObservableValue<>(createCatalog(1));
+        SimulatedMesh.SITE_NAMES.forEach(origin -> endOffsets.put(origin, 0L));
+        catalog = new ObservableValue<>(createCatalog(1));
         workers.addAll(List.of(new Worker(0), new Worker(1)));
     }
 
@@ -255,10 +255,13 @@ catalog = new ObservableValue<>(createCatalog(1));
     }
 
     boolean hasConflict(String group, String origin) {
-return workers.stream().flatMap(worker -> worker.mirror.getRunningShards().stream()).flatMap(shard -> shard.state.getPositions(getPartition(origin)).stream()).anyMatch(position -> position.group.name.equals(group) && !position.conflictSites.isEmpty());
-}
+        return workers.stream()
+                .flatMap(worker -> worker.mirror.getRunningShards().stream())
+                .flatMap(shard -> shard.state.getPositions(getPartition(origin)).stream())
+                .anyMatch(position -> position.group.name.equals(group) && !position.conflictSites.isEmpty());
+    }
 
-/** Does what {@code failover} asks of the position owners. */
+    /** Does what {@code failover} asks of the position owners. */
     void resolveConflicts(String group) {
         for (Worker worker : workers) {
             worker.mirror.getRunningShards().stream()
@@ -268,20 +271,26 @@ return workers.stream().flatMap(worker -> worker.mirror.getRunningShards().strea
         }
     }
 
-/** Adds partitions, which have the offsets of the first. */
-void setPartitionCount(int partitionCount) { catalog.set(createCatalog(partitionCount)); }
+    /** Adds partitions, which have the offsets of the first. */
+    void setPartitionCount(int partitionCount) {
+        catalog.set(createCatalog(partitionCount));
+    }
 
-private TopicCatalog createCatalog(int partitionCount) {
+    private TopicCatalog createCatalog(int partitionCount) {
         Map<String, RemoteTopic> copies = new HashMap<>();
         for (String origin : SimulatedMesh.SITE_NAMES) {
-            
+
             String topic = getPartition(origin).topic();
             copies.put(
                     topic,
                     new RemoteTopic(
-                            new OriginTopic(origin, TOPIC, TOPIC_ID, partitionCount, Map.of()), topic, TOPIC_ID, partitionCount, 1 << 20, true));
+                            new OriginTopic(origin, TOPIC, TOPIC_ID, partitionCount, Map.of()),
+                            topic,
+                            TOPIC_ID,
+                            partitionCount,
+                            1 << 20,
+                            true));
         }
-        return 
-                new TopicCatalog(true, Map.of(TOPIC, copies.remove(TOPIC).origin()), copies, Map.of());
-}
+        return new TopicCatalog(true, Map.of(TOPIC, copies.remove(TOPIC).origin()), copies, Map.of());
+    }
 }

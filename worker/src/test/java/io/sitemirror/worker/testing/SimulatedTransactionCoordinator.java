@@ -12,19 +12,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.errors.DisconnectException;
 
 /**
  * The transaction coordinator of a {@link SimulatedCluster}. Markers arrive after the commit has returned. That of a
@@ -39,7 +39,7 @@ public final class SimulatedTransactionCoordinator {
     private long nextProducerId = 1_000;
 
     private double markerLossProbability;
-private @Nullable CompletableFuture<Void> nextEndDelivery;
+    private @Nullable CompletableFuture<Void> nextEndDelivery;
 
     SimulatedTransactionCoordinator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -67,13 +67,13 @@ private @Nullable CompletableFuture<Void> nextEndDelivery;
     }
 
     /** Lets the next EndTxn request time out, and returns the task that delivers it to the coordinator. */
-public Runnable delayNextEndRequest() {
-CompletableFuture<Void> delivery = new CompletableFuture<>();
-nextEndDelivery = delivery;
-return () -> delivery.complete(null);
-}
+    public Runnable delayNextEndRequest() {
+        CompletableFuture<Void> delivery = new CompletableFuture<>();
+        nextEndDelivery = delivery;
+        return () -> delivery.complete(null);
+    }
 
-TransactionClient createClient(Scheduler process) {
+    TransactionClient createClient(Scheduler process) {
         return new Client(process);
     }
 
@@ -235,35 +235,53 @@ TransactionClient createClient(Scheduler process) {
         public void endTransaction(
                 ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
             sendEndRequest(producer, commit, true, onSuccess, onFailure);
-}
+        }
 
-@Override
-public void endTransactionOnce(ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
-sendEndRequest(producer, commit, false, onSuccess, onFailure);
-}
+        @Override
+        public void endTransactionOnce(
+                ProducerIdentity producer, boolean commit, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+            sendEndRequest(producer, commit, false, onSuccess, onFailure);
+        }
 
-private void sendEndRequest(ProducerIdentity producer, boolean commit, boolean resend, Runnable onSuccess, Consumer<KafkaException> onFailure) {
-Supplier<Boolean> handler = () -> getTransaction(producer).end(commit);
-if (nextEndDelivery != null) {
-var unused = nextEndDelivery.thenApply(ignored -> handler.get());
-nextEndDelivery = null;
-if (!resend) {
-process.execute(() -> onFailure.accept(new DisconnectException("The request timed out.")));
-return;
-}
-}
-retryUntil(process.getNanoTime() + RETRY_TIMEOUT.toNanos(), resend, handler, result -> onSuccess.run(), onFailure);
-}
+        private void sendEndRequest(
+                ProducerIdentity producer,
+                boolean commit,
+                boolean resend,
+                Runnable onSuccess,
+                Consumer<KafkaException> onFailure) {
+            Supplier<Boolean> handler = () -> getTransaction(producer).end(commit);
+            if (nextEndDelivery != null) {
+                var unused = nextEndDelivery.thenApply(ignored -> handler.get());
+                nextEndDelivery = null;
+                if (!resend) {
+                    process.execute(() -> onFailure.accept(new DisconnectException("The request timed out.")));
+                    return;
+                }
+            }
+            retryUntil(
+                    process.getNanoTime() + RETRY_TIMEOUT.toNanos(),
+                    resend,
+                    handler,
+                    result -> onSuccess.run(),
+                    onFailure);
+        }
 
         private <T> void sendRequest(Supplier<T> handler, Consumer<T> onResult, Consumer<KafkaException> onFailure) {
             retryUntil(process.getNanoTime() + RETRY_TIMEOUT.toNanos(), true, handler, onResult, onFailure);
         }
 
         private <T> void retryUntil(
-                long deadlineNanos, boolean resend, Supplier<T> handler, Consumer<T> onResult, Consumer<KafkaException> onFailure) {
+                long deadlineNanos,
+                boolean resend,
+                Supplier<T> handler,
+                Consumer<T> onResult,
+                Consumer<KafkaException> onFailure) {
             cluster.sendRequest(process, handler, onResult, error -> {
-                if (error instanceof RetriableException && (resend || !(error instanceof DisconnectException)) && process.getNanoTime() < deadlineNanos) {
-                    process.schedule(RETRY_BACKOFF, () -> retryUntil(deadlineNanos, resend, handler, onResult, onFailure));
+                if (error instanceof RetriableException
+                        && (resend || !(error instanceof DisconnectException))
+                        && process.getNanoTime() < deadlineNanos) {
+                    process.schedule(
+                            RETRY_BACKOFF, () -> retryUntil(deadlineNanos, resend, handler, onResult, onFailure));
                 } else {
                     onFailure.accept(error);
                 }
