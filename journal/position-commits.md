@@ -35,9 +35,8 @@ transaction. A longer gap between transactions would trade age for broker CPU; t
   `COORDINATOR_LOAD_IN_PROGRESS`. The tests had one group per transaction; the demo found it. The first request now goes
   alone, and the simulated coordinator enforces that.
 - **A delayed `EndTxn` can end the next transaction**, because these request versions keep the epoch. Simulation seed 280
-  stalled a shard for 12 s. A marker that arrives before the decision now reloads the shard at once. What remains: if a
-  timed-out `EndTxn` arrives just between a translation and its abort, the translation replaces a local commit with a
-  position that the group committed at another site.
+  stalled a shard for 12 s. A marker that arrives before the decision now reloads the shard at once. That still let it commit a translation
+  that had to abort, so `EndTxn` is no longer resent within an epoch ([position-skips.md](position-skips.md)).
 - Any request with an unknown outcome discards the shard's memory and takes a new epoch. Recovery is then the same code
   as a takeover.
 - **The stall timeout first covered a whole transaction.** In a full-load run on an oversubscribed machine it reloaded

@@ -13,6 +13,7 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.sitemirror.worker.proto.StoredShardProgress;
 
 /**
  * Applies one partition of {@code __consumer_offsets}, read uncommitted, to a {@link ShardState} as the broker does: a
@@ -33,20 +34,22 @@ final class OffsetsTail {
     private final CommitApplier commitApplier;
     private final Scheduler clock;
     private final long translatorId;
+private final long previousTranslatorId;
     private final long knownEndOffset;
 
     /**
      * Creates a tail.
      *
      * @param translatorId the producer ID whose commits are translations
-     * @param knownEndOffset the commits that took effect before this offset are in the checkpoints already
+     * @param progress the commits that took effect before its read offset are in the checkpoints already
      */
-    OffsetsTail(ShardState state, Scheduler clock, long translatorId, long knownEndOffset) {
+    OffsetsTail(ShardState state, Scheduler clock, long translatorId, StoredShardProgress progress) {
         this.state = state;
         commitApplier = new CommitApplier(state);
         this.clock = clock;
         this.translatorId = translatorId;
-        this.knownEndOffset = knownEndOffset;
+        previousTranslatorId = progress.hasProducerId() ? progress.getProducerId() : translatorId;
+knownEndOffset = progress.getReadOffset();
     }
 
     /** Applies {@code batch}, which is {@code historical} if it was written before the shard was taken over. */
@@ -124,7 +127,7 @@ final class OffsetsTail {
     private void addCommit(LogBatch batch, LoggedCommit logged) {
         PositionState position = state.getOrCreatePosition(
                 logged.commit().group(), logged.commit().partition());
-        boolean translation = batch.producerId() == translatorId;
+        boolean translation = isTranslator(batch.producerId());
         if (!translation) {
             position.group.leaderEpoch = batch.leaderEpoch();
         }
@@ -145,11 +148,11 @@ final class OffsetsTail {
             return;
         }
         transaction.commits().forEach((position, logged) -> {
-            if (producerId != translatorId) {
+            if (!isTranslator(producerId)) {
                 position.openCommitCount--;
             }
             if (committed) {
-                applyCommit(position, logged, producerId == translatorId, markerOffset);
+                applyCommit(position, logged, isTranslator(producerId), markerOffset);
             }
         });
     }
@@ -177,7 +180,9 @@ final class OffsetsTail {
         }
     }
 
-    private void removeOffset(PositionState position, long effectiveOffset) {
+    private boolean isTranslator(long producerId) { return producerId == translatorId || producerId == previousTranslatorId; }
+
+private void removeOffset(PositionState position, long effectiveOffset) {
         if (effectiveOffset < knownEndOffset) {
             state.setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
         } else {

@@ -215,7 +215,7 @@ final class PositionShard {
             sweep = new ExpirySweep(state, scheduler, progress.getSweepTimeMs());
         }
         OffsetsTail newTail =
-                new OffsetsTail(state, scheduler, session.getProducer().producerId(), progress.getReadOffset());
+                new OffsetsTail(state, scheduler, session.getProducer().producerId(), progress);
         tail = newTail;
         cursor = session.openCursor(
                 id.getOffsetsPartition(),
@@ -297,7 +297,7 @@ final class PositionShard {
                 .setReadLeaderEpoch(readPosition.leaderEpoch())
                 .setResumeOffset(Objects.requireNonNull(tail).getResumeOffset(readPosition.offset()))
                 .setTimeMs(scheduler.getCurrentTimeMillis())
-                .setSweepTimeMs(sweep.getStartTimeMs())
+                .setSweepTimeMs(sweep.getStartTimeMs()).setProducerId(session.getProducer().producerId())
                 .build();
         return progress;
     }

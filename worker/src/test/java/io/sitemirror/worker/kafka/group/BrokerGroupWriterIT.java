@@ -189,7 +189,7 @@ class BrokerGroupWriterIT {
     }
 
     private void commitTransaction(ProducerIdentity producer) throws Exception {
-        runOnEventLoop(result -> transactions.endTransaction(
+        runOnEventLoop(result -> transactions.endTransactionOnce(
                 producer, true, () -> result.complete(null), result::completeExceptionally));
     }
 
