@@ -101,10 +101,14 @@ public final class GroupHistory {
         for (int index = 0; index < positions.length; index++) {
             positions[index].recordObservation(target, offsets[index], connectedSinceMs, nowMs);
         }
+        // Translations continue during a broker outage, so P4 is sampled at the full rate.
+        boolean mirroring = connectedSinceMs != OutageLog.NEVER
+                || run.outages.hasBrokerOutage(site)
+                || run.outages.hasBrokerOutage(target);
         int intervalMs = IDLE_OBSERVATION_INTERVAL_MS;
         boolean recent = nowMs - lastAcknowledgementMs < 2 * MAX_OBSERVATION_INTERVAL_MS;
         for (PositionHistory position : positions) {
-            if (connectedSinceMs != OutageLog.NEVER && position.isPending(target)) {
+            if (mirroring && position.isPending(target)) {
                 intervalMs = Math.min(
                         intervalMs,
                         recent && position.isOnlyLastCommitPending(target)

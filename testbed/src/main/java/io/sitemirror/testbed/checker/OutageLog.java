@@ -20,25 +20,33 @@ public final class OutageLog {
         BROKER
     }
 
-    private record Outage(int beginMs, int endMs) {}
+    /** No site had an outage from {@code previousEndMs} until {@code beginMs}. */
+    private record Outage(int previousEndMs, int beginMs, int endMs) {}
 
     private final Map<Kind, Outage[]> outagesByKind = new EnumMap<>(Kind.class);
 
     OutageLog(int siteCount) {
         for (Kind kind : Kind.values()) {
             Outage[] outages = new Outage[siteCount];
-            Arrays.fill(outages, new Outage(0, 0));
+            Arrays.fill(outages, new Outage(0, 0, 0));
             outagesByKind.put(kind, outages);
         }
     }
 
     synchronized void begin(Kind kind, int site, int nowMs) {
-        getOutages(kind)[site] = new Outage(Math.min(nowMs, getBeginMs(kind, site)), NEVER);
+        if (getEndMs(kind, site) != NEVER) {
+            int previousEndMs = outagesByKind.values().stream()
+                    .flatMap(Arrays::stream)
+                    .mapToInt(Outage::endMs)
+                    .max()
+                    .orElse(0);
+            getOutages(kind)[site] = new Outage(previousEndMs, nowMs, NEVER);
+        }
     }
 
     synchronized void end(Kind kind, int site, int nowMs) {
         Outage outage = getOutages(kind)[site];
-        getOutages(kind)[site] = new Outage(outage.beginMs(), Math.min(nowMs, outage.endMs()));
+        getOutages(kind)[site] = new Outage(outage.previousEndMs(), outage.beginMs(), Math.min(nowMs, outage.endMs()));
     }
 
     /** Returns when the current outage began, or {@link #NEVER} if there is none. */
@@ -77,6 +85,29 @@ public final class OutageLog {
             sinceMs = Math.min(sinceMs, Math.min(getBeginMs(kind, site), getBeginMs(kind, otherSite)));
         }
         return sinceMs;
+    }
+
+    /**
+     * Returns the time from which the age of an event at {@code eventMs} counts, if the last relevant outage ended at
+     * {@code sinceMs}. A broker outage only suspends the age, so the time before it still counts.
+     */
+    int getAgeStartMs(int eventMs, int sinceMs) {
+        return eventMs >= sinceMs || sinceMs == NEVER
+                ? Math.max(eventMs, sinceMs)
+                : sinceMs - getAgeBeforeBrokerOutageMs(eventMs, sinceMs);
+    }
+
+    boolean hasBrokerOutage(int site) {
+        return getEndMs(Kind.BROKER, site) == NEVER;
+    }
+
+    private synchronized int getAgeBeforeBrokerOutageMs(int eventMs, int endMs) {
+        for (Outage outage : getOutages(Kind.BROKER)) {
+            if (outage.endMs() == endMs) {
+                return Math.max(0, outage.beginMs() - Math.max(eventMs, outage.previousEndMs()));
+            }
+        }
+        return 0;
     }
 
     private Outage[] getOutages(Kind kind) {

@@ -68,7 +68,7 @@ public final class PartitionHistory {
         for (; acknowledgedCount <= sequence; acknowledgedCount++) {
             acknowledgementTimesMs.add(nowMs);
         }
-        int latencyMs = nowMs - Math.max(sentMs, run.outages.getWritableSinceMs(origin));
+        int latencyMs = nowMs - run.outages.getAgeStartMs(sentMs, run.outages.getWritableSinceMs(origin));
         run.writeCount.increment();
         run.maxWriteLatencyMs.accumulate(latencyMs);
         if (latencyMs > HistoryChecker.MAX_WRITE_LATENCY_MS) {

@@ -229,7 +229,11 @@ final class PositionHistory {
     private int getAgeStartMs(Commit commit, int site, int recordCount, int connectedSinceMs) {
         int startMs = Math.max(commit.acknowledgedMs, connectedSinceMs);
         int arrivalMs = recordCount == ABSENT ? 0 : partition.getArrivalMs(site, recordCount);
-        return arrivalMs - startMs > CLAMP_THRESHOLD_MS ? arrivalMs : startMs;
+        if (arrivalMs - startMs > CLAMP_THRESHOLD_MS) {
+            return arrivalMs;
+        }
+        int eventMs = Math.max(commit.acknowledgedMs, Math.min(arrivalMs, startMs));
+        return run.outages.getAgeStartMs(eventMs, connectedSinceMs);
     }
 
     /** A position that equals no commit is an error unless it can be a clamp to a recent end of the copy. */

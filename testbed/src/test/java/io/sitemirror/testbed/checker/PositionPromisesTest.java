@@ -85,6 +85,21 @@ class PositionPromisesTest {
     }
 
     @Test
+    void brokerOutageSuspendsTheAgeWithoutRestartingIt() {
+        history.commitPosition(5);
+        history.observeOffset(EAST, COPY_START + 5);
+        history.nowMs += 7_000;
+        history.checker.beginOutage(Kind.BROKER, HARBOR, history.nowMs);
+        history.nowMs += 9_000;
+        history.checker.endOutage(Kind.BROKER, HARBOR, history.nowMs);
+        history.nowMs += 4_000;
+        history.observeOffset(HARBOR, COPY_START + 5);
+
+        assertThat(history.window.getMaxCheckpointAgeMs()).isEqualTo(11_000);
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.CHECKPOINT_TOO_OLD, 1L));
+    }
+
+    @Test
     void clampedPositionAgesFromTheArrivalOfTheNextRecord() {
         history.writeRecords(2);
         history.commitPosition(12);

@@ -4,6 +4,7 @@ import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.kafka.group.GroupRecordDecoder;
+import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,7 +14,6 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.sitemirror.worker.proto.StoredShardProgress;
 
 /**
  * Applies one partition of {@code __consumer_offsets}, read uncommitted, to a {@link ShardState} as the broker does: a
@@ -34,7 +34,7 @@ final class OffsetsTail {
     private final CommitApplier commitApplier;
     private final Scheduler clock;
     private final long translatorId;
-private final long previousTranslatorId;
+    private final long previousTranslatorId;
     private final long knownEndOffset;
 
     /**
@@ -49,7 +49,7 @@ private final long previousTranslatorId;
         this.clock = clock;
         this.translatorId = translatorId;
         previousTranslatorId = progress.hasProducerId() ? progress.getProducerId() : translatorId;
-knownEndOffset = progress.getReadOffset();
+        knownEndOffset = progress.getReadOffset();
     }
 
     /** Applies {@code batch}, which is {@code historical} if it was written before the shard was taken over. */
@@ -180,9 +180,11 @@ knownEndOffset = progress.getReadOffset();
         }
     }
 
-    private boolean isTranslator(long producerId) { return producerId == translatorId || producerId == previousTranslatorId; }
+    private boolean isTranslator(long producerId) {
+        return producerId == translatorId || producerId == previousTranslatorId;
+    }
 
-private void removeOffset(PositionState position, long effectiveOffset) {
+    private void removeOffset(PositionState position, long effectiveOffset) {
         if (effectiveOffset < knownEndOffset) {
             state.setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
         } else {

@@ -297,7 +297,8 @@ final class PositionShard {
                 .setReadLeaderEpoch(readPosition.leaderEpoch())
                 .setResumeOffset(Objects.requireNonNull(tail).getResumeOffset(readPosition.offset()))
                 .setTimeMs(scheduler.getCurrentTimeMillis())
-                .setSweepTimeMs(sweep.getStartTimeMs()).setProducerId(session.getProducer().producerId())
+                .setSweepTimeMs(sweep.getStartTimeMs())
+                .setProducerId(session.getProducer().producerId())
                 .build();
         return progress;
     }

@@ -218,20 +218,20 @@ class SkipPreventionTest extends PositionScenario {
     }
 
     @Test
-void translationOfAnExpiredTransactionalIdIsNotExported() {
-east.stopSite();
-commitAndWait(north, 200);
-mesh.sites.forEach(SimulatedSite::killWorkers);
-mesh.simulation.advanceTime(Duration.ofHours(13));
-for (int index = 0; index < 2; index++) {
-east.cluster.getCoordinator().setNextEpoch(new ShardId(index, 2).getTransactionalId(), 0);
-}
-mesh.restoreAll();
-mesh.advanceSeconds(10);
-assertPositions(200, 200, 200);
-}
+    void translationOfAnExpiredTransactionalIdIsNotExported() {
+        east.stopSite();
+        commitAndWait(north, 200);
+        mesh.sites.forEach(SimulatedSite::killWorkers);
+        mesh.simulation.advanceTime(Duration.ofHours(13));
+        for (int index = 0; index < 2; index++) {
+            east.cluster.getCoordinator().setNextEpoch(new ShardId(index, 2).getTransactionalId(), 0);
+        }
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+        assertPositions(200, 200, 200);
+    }
 
-private void restartWorkers(SimulatedSite site) {
+    private void restartWorkers(SimulatedSite site) {
         site.killWorkers();
         site.restoreWorkers();
         mesh.advanceSeconds(6);
