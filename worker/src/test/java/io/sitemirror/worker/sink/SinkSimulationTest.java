@@ -18,6 +18,9 @@ class SinkSimulationTest {
     }
 
     @Test
+void formerOwnerDoesNotReportSuccessorWithNewProducerIdAsForeign() { new SinkSimulation(8957, fixture -> {}).runFaultsAndRecovery(); }
+
+@Test
     void detectsDuplicatesIfMarkersFenceNobody() {
         AtomicLong nextSuffix = new AtomicLong();
         assertSimulationFails(transactionalId -> transactionalId + nextSuffix.incrementAndGet());
