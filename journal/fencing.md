@@ -57,3 +57,41 @@ locates the tail now precedes the marker, which proves that the log exists.
 
 The simulation cannot reach 2^31 records, so sequence wrap is covered only by `FencingContract`, on both the real and the
 simulated broker. Epoch exhaustion runs only against the simulated coordinator.
+
+## Review: a batch after a gap
+
+A log that loses its tail with the fence marker accepts any sequence, and a produce request has no leader epoch. The first
+version repaired this from the owner's memory, so a crash left the gap undetected.
+
+| Prevention | Outcome |
+|---|---|
+| Transactional batches, for which brokers with transaction version 2 require sequence 0 without state | Not built: aborts are visible to `read_uncommitted` |
+| Refresh metadata before each batch | Not built: the leader can restart between the two requests |
+| Read every partition's tail after each reconnect | Not built: up to 1 MB per partition, also after an idle connection was closed |
+| **`OffsetsForLeaderEpoch` on the produce connection itself** | A restart ends that connection. Partitions with an acknowledgement in the last 8 s need no check |
+
+`LogContinuityIT` restarts a real broker with an empty log. Without the check it accepts sequence 1 at offset 0.
+
+Detection no longer needs memory: `LogTail` accepts a batch only after a marker or a batch of the same producer ID and
+epoch. The same rule rejects a foreign record with a forwarded origin header. It costs a takeover one more batch read. A
+former owner's backfill batch can land after the new marker, so the marker is then repeated. If retention has deleted
+everything before a misplaced batch, only the owner that wrote it can recognize it.
+
+## Review: the coordinator loses its tail too
+
+The simulation truncated copies but never `__transaction_state`. With that fault, an equal epoch let the broker answer a
+new batch from its duplicate cache, and a record was copied twice. A lower epoch's marker is rejected, and
+`TransactionMarkerRequestCompletionHandler` then abandons the transaction in `PrepareCommit`, which blocks the ID forever.
+Both were reproduced on the simulated coordinator only. `DescribeProducers` now precedes each marker. The new fault also
+showed, in 1 of 15,000 seeds, that a former owner reported a successor with another producer ID as a foreign application.
+
+## What stock brokers leave open
+
+- **A marker below min-ISR.** The coordinator issues no epoch until the transaction completes, and only a higher epoch of
+  the same producer ID fences the former owner. One ID per partition would isolate it, for about 100 times as many
+  transactions per takeover. This delays records and is reported.
+- **A transaction log cut between `AddPartitionsToTxn` and its completion**, with a later epoch in a copy. The coordinator
+  sends the stale marker by itself, before any client can intervene.
+- **Records deleted before their progress is stored.** The log start shows how many offsets are gone, but not which were
+  markers or what their origin offsets were. Storing each batch's intent first would add a replicated write before every
+  append and still not show whether the batch arrived. They are copied again, with `duplicate_records`.

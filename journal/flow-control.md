@@ -46,3 +46,18 @@ to 100 ms, so that partitions without a leader cannot hold them all.
 
 Credit for a single partition first caused its own message every 32 KiB. It now travels with the window updates. The gain was
 not measured.
+
+## Review: compressed sizes do not bound memory
+
+| Finding | Correction |
+|---|---|
+| The record limit applied after the decoder had allocated the record, and a 1 MB batch can declare 2 GB | The decoder has a limit too |
+| A record of 100 MiB does not fit into the default heap several times | The limit is 1/32 of the heap, an estimate from the number of copies |
+| Streams take turns by block, so each partly sent batch kept a native decompressor while costing the buffer limit almost nothing | At 8 open batches, the oldest is finished first |
+
+Still not bounded by a constant: each broker's response can hold one batch of `max.message.bytes`, so 40 brokers can
+return 80 at once, and Kafka's decoder creates one object per header of a record.
+
+Jazzer 0.30.0 ran for 45 s on each of six targets: frames and payloads, offset syncs, the catalog and exports, checkpoint
+updates, assignments, and `__consumer_offsets` records. Its 15.6 million inputs caused no unchecked exception. It could not
+have found the crash that reading did: a peer's non-numeric `retention.ms` passed the decoder and failed in the sink.

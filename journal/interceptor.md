@@ -28,7 +28,21 @@ These were compared by counterexample, not by measurement.
 - If the copy had no record at the switch, resuming and `seekToBeginning` fetch the same record. The interceptor
   delivers.
 
+## Review: a seek that cannot be stored
+
+The first version delivered the replay and retried the write a minute later. A consumer that committed and exited before
+then left its successor dropping the remainder.
+
+| Option | Counterexample |
+|---|---|
+| Store evidence of dropping, and resume only at a commit that matches it | The replay ends at the same log end, so the brokers' state equals that of a history without the seek. |
+| **Deliver only after the write** | Chosen. The wait ends at `max.poll.interval.ms`, when a member can no longer commit. |
+
+Two more cases dropped replayed records. A principal with Describe but not Read on the companion group could read seeks
+and never store one, so dropping now starts with a write. A consumer that lost a partition and regained it at the same
+offset missed the intermediate owner's seek, so it now rereads the stored seek every second while it drops.
+
 ## What remains
 
-If the consumer cannot store a seek and exits before a retry succeeds, its successor can resume dropping, provided that
-no commit went below the previous one or lacked a leader epoch.
+An `assign()` consumer can still commit after that timeout. A seek to the current offset, and `seekToBeginning` in a copy
+that was empty at the switch, produce the same fetches as no seek. The first drops, and the second repeats.

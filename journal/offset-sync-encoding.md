@@ -52,3 +52,13 @@ Takeovers and translators share this code.
   zero, the sink skipped the records before it (1 of 30,000 seeds). Such a map now starts at offset 0.
 - The oracle first counted records of a lost origin tail as repeats for a consumer on the replacing branch, which had
   never read them. It now follows each entry's predecessors, and checks all later records instead of only the next.
+
+## Review of the simulation's oracle
+
+The oracle does not count a lost origin tail as repeated if the consumer never read it. That is right for translations to
+a local offset, because the consumer receives those records for the first time. But the same assertion also checked
+translations to origin positions, where it detects skips: passing an unread lost tail would skip it in another copy. That
+direction now uses the strict rule again, and the code satisfied it.
+
+One of 15,000 seeds found a duplicate: a worker fenced a partition again before its own final snapshot was stored, and
+compaction had removed the last record. The recorder now keeps that snapshot for the next fence.

@@ -7,6 +7,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,6 +27,8 @@ final class BatchingSyncRecorder implements SyncRecorder {
     private final SyncStore store;
     private final ProblemRegistry problems;
     private final List<OpenPartition> changedPartitions = new ArrayList<>();
+    /** Final snapshots that may not be in the store yet when this worker fences their partitions again. */
+    private final Map<CopyId, OffsetMap> closedMaps = new HashMap<>();
 
     BatchingSyncRecorder(Scheduler scheduler, LogReader reader, SyncStore store, ProblemRegistry problems) {
         this.scheduler = scheduler;
@@ -53,8 +56,14 @@ final class BatchingSyncRecorder implements SyncRecorder {
                     onOpen.accept(opened);
                 });
         recovery.ignoreHeadersFrom(copiedEndOffset);
-        store.runWhenCaughtUp(scheduler, () -> recovery.start(store.getIndex().getMap(copy)));
+        store.runWhenCaughtUp(scheduler, () -> recovery.start(getLatestMap(copy)));
         return recovery;
+    }
+
+    private OffsetMap getLatestMap(CopyId copy) {
+        OffsetMap storedMap = store.getIndex().getMap(copy);
+        OffsetMap closedMap = closedMaps.getOrDefault(copy, OffsetMap.EMPTY);
+        return closedMap.isAfter(storedMap) ? closedMap : storedMap;
     }
 
     private void writeProgress() {
@@ -82,7 +91,7 @@ final class BatchingSyncRecorder implements SyncRecorder {
             this.fenceLeaderEpoch = fenceLeaderEpoch;
             this.fenceOffset = fenceOffset;
             this.builder = builder;
-            this.storedEndOffset = store.getIndex().getMap(copy).progress().copyEndOffset();
+            this.storedEndOffset = getLatestMap(copy).progress().copyEndOffset();
             this.reportedEndOffset = fenceOffset;
         }
 
@@ -132,7 +141,9 @@ final class BatchingSyncRecorder implements SyncRecorder {
         @Override
         public void close() {
             if (snapshotTimer != null) {
-                writeSnapshot();
+                OffsetMap map = writeSnapshot();
+                closedMaps.put(copy, map);
+                scheduler.schedule(SNAPSHOT_INTERVAL, () -> closedMaps.remove(copy, map));
             }
         }
 
@@ -156,12 +167,14 @@ final class BatchingSyncRecorder implements SyncRecorder {
             return progress;
         }
 
-        private void writeSnapshot() {
+        private OffsetMap writeSnapshot() {
             if (snapshotTimer != null) {
                 snapshotTimer.cancel();
                 snapshotTimer = null;
             }
-            store.writeSnapshot(copy, buildNextVersion());
+            OffsetMap map = buildNextVersion();
+            store.writeSnapshot(copy, map);
+            return map;
         }
 
         private OffsetMap buildNextVersion() {

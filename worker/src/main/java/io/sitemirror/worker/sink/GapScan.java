@@ -4,9 +4,9 @@ import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
-import java.util.function.Consumer;
-import java.util.Set;
 import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Checks that a copy still ends with what its writer last appended or read, and classifies everything after that. A
@@ -23,7 +23,8 @@ final class GapScan extends LogScan {
      */
     record Result(LogPosition end, long logStartOffset, long pendingOffset, long foreignOffset, long zombieOffset) {}
 
-    private final Set<Long> markerProducerIds = new HashSet<>(); private final LogPosition knownEnd;
+    private final Set<Long> markerProducerIds = new HashSet<>();
+    private final LogPosition knownEnd;
     private final MarkerWriter writer;
     private final int pendingRecordCount;
     private final Consumer<Result> onResult;
@@ -75,10 +76,13 @@ final class GapScan extends LogScan {
             pendingOffset = batch.baseOffset();
         } else if (!batch.isMarker() && scope.generation().hasProducerId(batch.producerId())) {
             zombieOffset = batch.lastOffset();
-        } else if (batch.isMarker()) { markerProducerIds.add(batch.producerId());
-} else if (batch.kind() == LogBatch.Kind.NON_TRANSACTIONAL && markerProducerIds.contains(batch.producerId())) {
-abort("has a successor's batch with the new producer ID " + batch.producerId());
-} else { foreignOffset = batch.lastOffset(); }
+        } else if (batch.isMarker()) {
+            markerProducerIds.add(batch.producerId());
+        } else if (batch.kind() == LogBatch.Kind.NON_TRANSACTIONAL && markerProducerIds.contains(batch.producerId())) {
+            abort("has a successor's batch with the new producer ID " + batch.producerId());
+        } else {
+            foreignOffset = batch.lastOffset();
+        }
     }
 
     @Override

@@ -194,6 +194,18 @@ class OffsetSyncScenarioTest {
     }
 
     @Test
+    void resumesFromOwnSnapshotThatIsNotStoredYet() {
+        copyRecords(110, 112);
+        copy.compact(record -> true);
+        site.syncWritesLost = true;
+        recorder.close();
+        sink.takeOver(opened -> recorder = opened);
+        site.advanceSeconds(1);
+
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(112));
+    }
+
+    @Test
     void reportsAndIgnoresAnInvalidRecord() {
         sink.append(SyncTopic.SNAPSHOT_PARTITION, new byte[] {9}, new byte[] {9}, error -> {});
 

@@ -42,6 +42,7 @@ final class SimulatedSyncSite {
     final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
     UnaryOperator<LogReader> readerDecorator = UnaryOperator.identity();
     long copiedEndOffset = Long.MAX_VALUE;
+    boolean syncWritesLost;
 
     SimulatedSyncSite(Random random) {
         cluster = new SimulatedCluster(scheduler, random);
@@ -130,6 +131,9 @@ final class SimulatedSyncSite {
 
         @Override
         public void append(int partition, byte[] key, byte[] value, Consumer<Exception> onCompletion) {
+            if (syncWritesLost) {
+                return;
+            }
             LogRecord record = new LogRecord(
                     0, 0, ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value), new Header[0]);
             cluster.sendRequest(

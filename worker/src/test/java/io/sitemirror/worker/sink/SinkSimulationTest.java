@@ -18,9 +18,11 @@ class SinkSimulationTest {
     }
 
     @Test
-void formerOwnerDoesNotReportSuccessorWithNewProducerIdAsForeign() { new SinkSimulation(8957, fixture -> {}).runFaultsAndRecovery(); }
+    void formerOwnerDoesNotReportSuccessorWithNewProducerIdAsForeign() {
+        new SinkSimulation(8957, fixture -> {}).runFaultsAndRecovery();
+    }
 
-@Test
+    @Test
     void detectsDuplicatesIfMarkersFenceNobody() {
         AtomicLong nextSuffix = new AtomicLong();
         assertSimulationFails(transactionalId -> transactionalId + nextSuffix.incrementAndGet());
