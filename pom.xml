@@ -204,6 +204,10 @@
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <includes>
+            <!-- The default also matches Test*, and so the integration tests named Testbed*IT. -->
+            <include>**/*Test.java</include>
+          </includes>
           <systemPropertyVariables>
             <!-- Simulations would log every injected fault. -->
             <org.slf4j.simpleLogger.log.io.sitemirror>error</org.slf4j.simpleLogger.log.io.sitemirror>
