@@ -62,6 +62,10 @@ record ProcessTable(TestbedDirectory directory) {
             return Optional.empty();
         }
         String identity = Io.callUnchecked(() -> Files.readString(getPidFile(node)));
+        if (!identity.matches("(?s)\\d+ .*")) {
+            // A power loss can leave the file empty.
+            return Optional.empty();
+        }
         return ProcessSnapshot.readProcess(Long.parseLong(identity.split(" ")[0]))
                 .filter(process -> process.formatIdentity().equals(identity));
     }

@@ -130,6 +130,15 @@ class TestbedCommandIT {
     }
 
     @Test
+    void downIgnoresAnEmptyPidFile() throws IOException {
+        TestbedDirectory files = new TestbedDirectory(directory);
+        files.initialize(new PortLayout(TestbedOptions.builder(directory).build(), 0));
+        Files.createFile(
+                Files.createDirectories(files.getNodeDirectory(Node.SHAPER)).resolve("pid"));
+        runSuccessfully("down");
+    }
+
+    @Test
     void upDoesNotOverwriteAUsersConfiguration() throws IOException {
         Path file = Files.writeString(directory.resolve("sitemirror.yaml"), "production");
         assertThat(runCommand("up").output()).contains("is not part of a testbed");
