@@ -7,13 +7,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Counts violations and keeps the first examples of each kind. */
+/** Counts violations and keeps examples of each kind, spaced in time so that they cover several incidents. */
 final class Violations {
-    private static final int MAX_EXAMPLES_PER_KIND = 5;
+    private static final int MAX_EXAMPLES_PER_KIND = 12;
+    private static final int EXAMPLE_INTERVAL_MS = 5_000;
 
     private final Map<ViolationKind, Long> counts = new EnumMap<>(ViolationKind.class);
     private final Map<ViolationKind, List<String>> examples = new EnumMap<>(ViolationKind.class);
 
+    private final Map<ViolationKind, Integer> nextExampleTimesMs = new EnumMap<>(ViolationKind.class);
     private final Map<ViolationKind, String> recentExamples = new EnumMap<>(ViolationKind.class);
 
     synchronized void add(ViolationKind kind, long count, int nowMs, Supplier<String> description) {
@@ -24,7 +26,8 @@ final class Violations {
         Supplier<String> example =
                 () -> String.format(Locale.ROOT, "%s at %.1f s: %s", kind, nowMs / 1e3, description.get());
         List<String> kindExamples = examples.computeIfAbsent(kind, unused -> new ArrayList<>());
-        if (kindExamples.size() < MAX_EXAMPLES_PER_KIND) {
+        if (kindExamples.size() < MAX_EXAMPLES_PER_KIND && nowMs >= nextExampleTimesMs.getOrDefault(kind, nowMs)) {
+            nextExampleTimesMs.put(kind, nowMs + EXAMPLE_INTERVAL_MS);
             kindExamples.add(example.get());
         }
         recentExamples.computeIfAbsent(kind, unused -> example.get());
