@@ -33,7 +33,11 @@ final class DemandEstimator {
 
     private static final double MIN_SATURATION_SECONDS = 0.14;
 
-    private static final double UNSATURATED_GROWTH_FACTOR = 1.1;
+    /** A limited worker is often saturated by chance, so its limit first grows and is removed only after this time. */
+    private static final double LIMIT_REMOVAL_SECONDS = 1.5;
+
+    private static final double MIN_GROWTH_FACTOR = 1.1;
+    private static final double GROWTH_PER_SECOND = 0.3;
 
     private Pacer.Usage previousUsage;
     private long previousNanos;
@@ -62,7 +66,7 @@ final class DemandEstimator {
         saturatedSeconds = unusedBytes <= usedBytes * MAX_UNUSED_FRACTION ? saturatedSeconds + seconds : 0;
         if (usage.backlogBytes() <= MIN_BACKLOG_SECONDS * usedRate) {
             unlimitedSampleCount = RAMP_UP_SAMPLE_COUNT;
-        } else if (saturatedSeconds >= MIN_SATURATION_SECONDS) {
+        } else if (saturatedSeconds >= (unlimitedSampleCount > 0 ? MIN_SATURATION_SECONDS : LIMIT_REMOVAL_SECONDS)) {
             unlimitedSampleCount = INTERRUPTION_SAMPLE_COUNT;
         } else if (unlimitedSampleCount > 0) {
             unlimitedSampleCount--;
@@ -88,7 +92,7 @@ final class DemandEstimator {
     private long getMaxRate(long totalRate) {
         return unlimitedSampleCount > 0
                 ? totalRate
-                : Math.min(totalRate, (long) (usedRate * UNSATURATED_GROWTH_FACTOR));
+                : Math.min(totalRate, (long) (usedRate * (MIN_GROWTH_FACTOR + GROWTH_PER_SECOND * saturatedSeconds)));
     }
 
     private static double updateAverage(double average, double sample, double weight) {

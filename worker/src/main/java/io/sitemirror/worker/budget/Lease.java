@@ -6,7 +6,6 @@ import io.sitemirror.worker.proto.LeaseGrant;
 import io.sitemirror.worker.proto.LeaseRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 
 /** A leader's record of one holder. Times are on the leader's clock. */
 final class Lease {
@@ -22,6 +21,9 @@ final class Lease {
     private long lastGrantNanos = NEVER;
     private long evictionNanos = NEVER;
     private long grantedRate;
+
+    /** The highest generation of the holder's site that the leader had seen when the holder was last a member. */
+    private int memberGeneration = Integer.MAX_VALUE;
 
     Lease(Connection connection, LeaseRequest request, long nowNanos) {
         this.connection = connection;
@@ -39,12 +41,12 @@ final class Lease {
         }
     }
 
-    /** Notes whether {@code assignment}, of the holder's site, shows that the holder cannot extend its lease. */
-    void checkEviction(@Nullable SiteAssignment assignment, long nowNanos) {
-        boolean evicted = assignment != null
-                && assignment.generation() > request.getSiteGeneration()
-                && assignment.workers().stream().noneMatch(worker -> worker.incarnation() == request.getIncarnation());
-        if (!evicted) {
+    /** Notes whether {@code assignment}, of the holder's site, shows that the holder cannot extend its lease. Generations restart when Kafka deletes an empty group, so only one that is new to this leader proves an eviction. */
+    void checkEviction(SiteAssignment assignment, int highestGeneration, long nowNanos) {
+        if (assignment.workers().stream().anyMatch(worker -> worker.incarnation() == request.getIncarnation())) {
+            memberGeneration = highestGeneration;
+        }
+        if (assignment.generation() <= Math.max(memberGeneration, request.getSiteGeneration())) {
             evictionNanos = NEVER;
         } else if (evictionNanos == NEVER) {
             evictionNanos = nowNanos;
@@ -75,6 +77,11 @@ final class Lease {
                         : unacknowledgedGrants.getFirst().getRate());
     }
 
+    /** Returns the rate that the holder was entitled to use at its last request. */
+    long getValidRate() {
+        return request.getLeaseValid() ? request.getHeldRate() : 0;
+    }
+
     long getGrantedRate() {
         return grantedRate;
     }
@@ -94,15 +101,31 @@ final class Lease {
                 : NEVER;
     }
 
+    /** Like {@link #getAcknowledgedNanos}, but the holder's coordinator has also confirmed it after that time. */
+    long getConfirmedNanos() {
+        return request.hasConfirmedGrantTimeNanos()
+                ? Math.min(request.getConfirmedGrantTimeNanos(), lastGrantNanos)
+                : NEVER;
+    }
+
     /** Sets the holder's rate until {@code authorityEndNanos} at the latest. */
     void grantRate(long rate, long authorityEndNanos, long nowNanos) {
+        grantedRate = rate;
+        sendRate(rate, authorityEndNanos, nowNanos);
+    }
+
+    /** Sets half of the last granted rate until {@code bridgeEndNanos} at the latest. */
+    void grantHalfRate(long bridgeEndNanos, long nowNanos) {
+        sendRate(grantedRate / 2, bridgeEndNanos, nowNanos);
+    }
+
+    private void sendRate(long rate, long authorityEndNanos, long nowNanos) {
         LeaseGrant grant =
                 createGrant(authorityEndNanos, nowNanos).setRate(rate).build();
         while (!unacknowledgedGrants.isEmpty() && unacknowledgedGrants.getLast().getRate() <= rate) {
             unacknowledgedGrants.removeLast();
         }
         unacknowledgedGrants.add(grant);
-        grantedRate = rate;
         connection.send(grant);
     }
 

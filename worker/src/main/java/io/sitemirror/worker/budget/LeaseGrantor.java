@@ -6,6 +6,7 @@ import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.pacing.BudgetSplit;
 import io.sitemirror.worker.proto.LeaseRequest;
 import java.net.ProtocolException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -13,12 +14,15 @@ import java.util.Map;
  * Grants the leases of one link during one uninterrupted term as leader.
  *
  * <p>A leader has <em>authority</em> for {@link LeaseTiming#LEASE_NANOS} after the group coordinator confirmed it, or
- * after all workers of the link's sites, as of that confirmation, acknowledged it. The second proof bridges a broker
+ * after all workers of the link's sites, as of that confirmation, acknowledged it. A peer's acknowledgement counts once its own coordinator has confirmed it, since an evicted worker may have a replacement that follows a successor. The second proof outlasts a broker
  * failover. No grant outlasts the authority. A successor ends both proofs: its generation ends the first, and the first
  * worker of another site that follows it ends the second.
  *
- * <p>A term has three phases per direction. Until the predecessor's authority has ended, the grantor only probes. Until
- * it knows all earlier leases, it only renews them. Then it sets rates.
+ * <p>While one peer site is dark, the acknowledgements of the other sites are a <em>bridge</em>: for up to {@link LeaseTiming#BRIDGE_NANOS}
+ * after the last confirmation, the leader continues each lease at half its rate. A successor grants only the other half until a worker of every peer site follows it,
+ * or it has been a member for that long, because a bridge then needs its acknowledgement.
+ *
+ * <p>A term has three phases per lease. Until the predecessor's authority has ended, the grantor only probes. Until the pool manages the lease, it only renews it. Then it sets rates.
  */
 final class LeaseGrantor {
     /** The upper bound of the rates and sizes in a request. */
@@ -26,8 +30,13 @@ final class LeaseGrantor {
 
     private final LeasePool outboundPool = new LeasePool();
     private final LeasePool inboundPool = new LeasePool();
+
+    /** By peer site, the end of the proofs that its workers gave to earlier leaders. */
+    private final Map<String, Long> proofEndNanosBySite = new HashMap<>();
+
     private Map<String, SiteAssignment> confirmedAssignments = Map.of();
     private long confirmedNanos = Long.MIN_VALUE;
+    private long lastProofEndNanos = Long.MIN_VALUE;
     private long predecessorEndNanos = Long.MAX_VALUE;
 
     /** Records that this worker was the leader at {@code timeNanos}. */
@@ -36,11 +45,18 @@ final class LeaseGrantor {
         confirmedNanos = timeNanos;
     }
 
+    /** Returns whether other leaders may have come and gone since the last proof, in a group whose generations restarted. */
+    boolean hasLapsed(long nowNanos) {
+        return confirmedNanos != Long.MIN_VALUE
+                && Math.max(confirmedNanos, lastProofEndNanos) < nowNanos - LeaseTiming.MAX_EXTENSION_NANOS;
+    }
+
     void onRequest(
             Connection connection,
             LeaseRequest request,
             LinkConfig link,
             Map<String, SiteAssignment> assignments,
+            long membershipStartNanos,
             long nowNanos)
             throws ProtocolException {
         checkRange("held_rate", request.getHeldRate());
@@ -49,8 +65,9 @@ final class LeaseGrantor {
         checkRange("max_rate", request.getMaxRate());
         boolean inbound = link.peers().contains(connection.getPeerSite());
         if (inbound) {
-            predecessorEndNanos =
-                    Math.min(predecessorEndNanos, nowNanos + LeaseTiming.LEASE_NANOS + LeaseTiming.CLOCK_MARGIN_NANOS);
+            long proofEndNanos = nowNanos + LeaseTiming.LEASE_NANOS + LeaseTiming.CLOCK_MARGIN_NANOS;
+            predecessorEndNanos = Math.min(predecessorEndNanos, proofEndNanos);
+            proofEndNanosBySite.putIfAbsent(connection.getPeerSite(), proofEndNanos);
         } else if (!link.site().equals(connection.getPeerSite())) {
             throw new ProtocolException(
                     "site " + connection.getPeerSite() + " is not part of link " + request.getLink());
@@ -59,11 +76,20 @@ final class LeaseGrantor {
         Lease lease = pool.recordRequest(connection, request, nowNanos);
         pool.removeExpiredLeases(assignments, nowNanos);
         List<String> sites = inbound ? link.peers() : List.of(link.site());
-        boolean complete = pool.checkCompleteness(sites, assignments, predecessorEndNanos, nowNanos);
+        pool.updateKnownLeases(
+                sites,
+                assignments,
+                predecessorEndNanos,
+                getPredecessorBridgeEndNanos(link, membershipStartNanos),
+                nowNanos);
         long authorityEndNanos = getAuthorityEndNanos(link);
-        if (nowNanos <= predecessorEndNanos || nowNanos >= authorityEndNanos) {
+        long bridgeEndNanos = getBridgeEndNanos(link);
+        lastProofEndNanos = Math.max(lastProofEndNanos, Math.max(authorityEndNanos, bridgeEndNanos));
+        if (nowNanos >= authorityEndNanos && nowNanos < bridgeEndNanos && pool.isManaged(lease)) {
+            lease.grantHalfRate(bridgeEndNanos, nowNanos);
+        } else if (nowNanos <= predecessorEndNanos || nowNanos >= authorityEndNanos) {
             lease.sendProbe(nowNanos);
-        } else if (complete) {
+        } else if (pool.isManaged(lease)) {
             int workerCount = assignments.values().stream()
                     .filter(assignment -> sites.contains(assignment.site()))
                     .mapToInt(assignment -> assignment.workers().size())
@@ -77,8 +103,33 @@ final class LeaseGrantor {
     private long getAuthorityEndNanos(LinkConfig link) {
         long unanimousNanos = Math.min(
                 outboundPool.getUnanimousNanos(List.of(link.site()), confirmedAssignments),
-                inboundPool.getUnanimousNanos(link.peers(), confirmedAssignments));
+                inboundPool.getConfirmedNanos(link.peers(), confirmedAssignments));
         return Math.max(confirmedNanos, unanimousNanos) + LeaseTiming.LEASE_NANOS;
+    }
+
+    private long getBridgeEndNanos(LinkConfig link) {
+        // The peer site with the oldest acknowledgement is left out.
+        long peerNanos = link.peers().stream()
+                .mapToLong(peer -> inboundPool.getConfirmedNanos(List.of(peer), confirmedAssignments))
+                .sorted()
+                .skip(1)
+                .findFirst()
+                .orElse(Long.MIN_VALUE);
+        long ownerNanos = outboundPool.getUnanimousNanos(List.of(link.site()), confirmedAssignments);
+        return Math.min(
+                Math.min(peerNanos, ownerNanos) + LeaseTiming.LEASE_NANOS, confirmedNanos + LeaseTiming.BRIDGE_NANOS);
+    }
+
+    private long getPredecessorBridgeEndNanos(LinkConfig link, long membershipStartNanos) {
+        long proofEndNanos = link.peers().stream()
+                .mapToLong(peer -> proofEndNanosBySite.getOrDefault(peer, Long.MAX_VALUE))
+                .max()
+                .orElse(Long.MAX_VALUE);
+        return Math.max(
+                predecessorEndNanos,
+                Math.min(
+                        proofEndNanos,
+                        membershipStartNanos + LeaseTiming.BRIDGE_NANOS + LeaseTiming.CLOCK_MARGIN_NANOS));
     }
 
     private static void checkRange(String name, long value) throws ProtocolException {

@@ -11,6 +11,7 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.link.pacing.BudgetSplit;
 import io.sitemirror.worker.link.pacing.LinkPacers;
+import io.sitemirror.worker.link.pacing.Pacer;
 import io.sitemirror.worker.proto.LeaseGrant;
 import io.sitemirror.worker.proto.LeaseRequest;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -47,6 +48,7 @@ final class LeaseHolder implements ConnectionHandler {
     private final Scheduler scheduler;
     private final WorkerInfo self;
     private final MembershipConfirmer confirmer;
+    private final MembershipConfirmer grantConfirmer;
     private final DemandEstimator estimator;
     private final Cancellable sampleTimer;
     private @Nullable WorkerInfo leader;
@@ -54,8 +56,11 @@ final class LeaseHolder implements ConnectionHandler {
     private @Nullable GenerationRange memberGenerations;
     private Demand demand = new Demand(0, 0, 0);
     private Demand reportedDemand = demand;
+    private long sessionCount;
     private long maxRate;
     private long rate;
+    private long unreleasedRate;
+    private Cancellable releaseTimer = () -> {};
     private long leaseStartNanos;
     private long expiryNanos;
 
@@ -66,6 +71,7 @@ final class LeaseHolder implements ConnectionHandler {
         scheduler = pacers.getScheduler();
         self = membership.getSelf();
         confirmer = new MembershipConfirmer(membership, scheduler);
+        grantConfirmer = new MembershipConfirmer(membership, scheduler);
         expiryNanos = scheduler.getNanoTime();
         leaseStartNanos = expiryNanos;
         request.setLink(linkName).setIncarnation(self.incarnation()).setRequestTimeNanos(expiryNanos);
@@ -96,6 +102,11 @@ final class LeaseHolder implements ConnectionHandler {
         return Duration.ofNanos(scheduler.getNanoTime() - expiryNanos);
     }
 
+    /** Returns since when this worker has been a member of its site without interruption, or the current time. */
+    long getMembershipStartNanos() {
+        return memberGenerations == null ? scheduler.getNanoTime() : memberGenerations.startNanos();
+    }
+
     boolean isConnected() {
         return connection != null && connection.isOpen();
     }
@@ -108,7 +119,8 @@ final class LeaseHolder implements ConnectionHandler {
 
     @Override
     public void onOpen() {
-        request.clearAcknowledgedGrantTimeNanos();
+        sessionCount++;
+        request.clearAcknowledgedGrantTimeNanos().clearConfirmedGrantTimeNanos();
         sendRequest();
     }
 
@@ -123,13 +135,19 @@ final class LeaseHolder implements ConnectionHandler {
         }
         boolean firstGrant = !request.hasAcknowledgedGrantTimeNanos();
         request.setAcknowledgedGrantTimeNanos(grant.getGrantTimeNanos());
+        if (connection != null && !connection.getPeerSite().equals(site)) {
+            confirmGrant(grant);
+        }
         long previousRate = rate;
         if (grant.getDurationNanos() > 0 && (grant.hasRate() || scheduler.getNanoTime() < expiryNanos)) {
             rate = Math.min(grant.hasRate() ? grant.getRate() : rate, maxRate);
             leaseStartNanos = grant.getRequestTimeNanos();
             extendLease(leaseStartNanos + grant.getDurationNanos());
         }
-        if (firstGrant || rate < previousRate * SIGNIFICANT_DECREASE) {
+        if (rate < previousRate) {
+            releaseRate(previousRate);
+        }
+        if (firstGrant) {
             sendRequest();
         }
     }
@@ -174,6 +192,28 @@ final class LeaseHolder implements ConnectionHandler {
         }
     }
 
+    /** Reports a decrease only after the released rate has repaid the pacer's overdraft. */
+    private void releaseRate(long previousRate) {
+        unreleasedRate = Math.max(unreleasedRate, previousRate);
+        releaseTimer.cancel();
+        releaseTimer = scheduler.schedule(Pacer.MAX_OVERDRAFT, () -> {
+            boolean significant = rate < unreleasedRate * SIGNIFICANT_DECREASE;
+            unreleasedRate = 0;
+            if (significant) {
+                sendRequest();
+            }
+        });
+    }
+
+    private void confirmGrant(LeaseGrant grant) {
+        long grantSession = sessionCount;
+        grantConfirmer.requestConfirmation((assignment, confirmedNanos) -> {
+            if (grantSession == sessionCount && assignment.generation() == request.getSiteGeneration()) {
+                request.setConfirmedGrantTimeNanos(grant.getGrantTimeNanos());
+            }
+        });
+    }
+
     private void extendLease(long newExpiryNanos) {
         expiryNanos = Math.max(expiryNanos, newExpiryNanos);
         pacers.getPacer(request.getLink()).setLease(rate, expiryNanos);
@@ -183,7 +223,8 @@ final class LeaseHolder implements ConnectionHandler {
         if (connection != null && connection.isWritable()) {
             reportedDemand = demand;
             connection.send(request.setRequestTimeNanos(scheduler.getNanoTime())
-                    .setHeldRate(rate)
+                    .setHeldRate(Math.max(rate, unreleasedRate))
+                    .setLeaseValid(scheduler.getNanoTime() < expiryNanos)
                     .setSteadyRate(demand.steadyRate())
                     .setBacklogBytes(Math.min(demand.backlogBytes(), LeaseGrantor.MAX_VALUE))
                     .setMaxRate(demand.maxRate())

@@ -7,9 +7,11 @@ import io.sitemirror.worker.proto.LeaseRequest;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * The leases of one direction of a link.
@@ -29,9 +31,15 @@ final class LeasePool {
     private record HolderId(String site, long incarnation) {}
 
     private final Map<HolderId, Lease> leases = new LinkedHashMap<>();
+    private final Map<HolderId, Lease> inheritedLeases = new HashMap<>();
+    private final Map<String, Integer> highestGenerations = new HashMap<>();
     private long unanimousSinceNanos = Long.MAX_VALUE;
     private long returnNanos;
-    private boolean complete;
+
+    /** The part of the link's rate that no unknown lease can occupy. */
+    private double knownFraction;
+
+    private long inheritedRate;
 
     Lease recordRequest(Connection connection, LeaseRequest request, long nowNanos) throws ProtocolException {
         HolderId id = new HolderId(connection.getPeerSite(), request.getIncarnation());
@@ -47,7 +55,15 @@ final class LeasePool {
     }
 
     void removeExpiredLeases(Map<String, SiteAssignment> assignments, long nowNanos) {
-        leases.forEach((id, lease) -> lease.checkEviction(assignments.get(id.site), nowNanos));
+        assignments.forEach((site, assignment) -> {
+            int highestGeneration = highestGenerations.merge(site, assignment.generation(), Math::max);
+            leases.forEach((id, lease) -> {
+                if (id.site.equals(site)) {
+                    lease.checkEviction(assignment, highestGeneration, nowNanos);
+                }
+            });
+        });
+
         leases.values().removeIf(lease -> lease.isExpired(nowNanos));
     }
 
@@ -56,6 +72,16 @@ final class LeasePool {
      * generation of its site as {@code assignments}, or {@link Long#MIN_VALUE}.
      */
     long getUnanimousNanos(List<String> sites, Map<String, SiteAssignment> assignments) {
+        return getEarliestNanos(sites, assignments, Lease::getAcknowledgedNanos);
+    }
+
+    /** Like {@link #getUnanimousNanos}, but no later generation of a site existed at that time. */
+    long getConfirmedNanos(List<String> sites, Map<String, SiteAssignment> assignments) {
+        return getEarliestNanos(sites, assignments, Lease::getConfirmedNanos);
+    }
+
+    private long getEarliestNanos(
+            List<String> sites, Map<String, SiteAssignment> assignments, ToLongFunction<Lease> timeFunction) {
         long unanimousNanos = Long.MAX_VALUE;
         for (String site : sites) {
             SiteAssignment assignment = assignments.get(site);
@@ -67,37 +93,61 @@ final class LeasePool {
                 if (lease == null || lease.getSiteGeneration() != assignment.generation()) {
                     return Long.MIN_VALUE;
                 }
-                unanimousNanos = Math.min(unanimousNanos, lease.getAcknowledgedNanos());
+                unanimousNanos = Math.min(unanimousNanos, timeFunction.applyAsLong(lease));
             }
         }
         return unanimousNanos;
     }
 
     /**
-     * Returns whether the pool includes every lease of earlier leaders. That holds once all members of {@code sites}
-     * have reported and the leases of evicted workers have expired, or once no earlier lease can have been extended.
+     * Updates which leases of earlier leaders are known. All that were granted before a certain time are known once all members
+     * of {@code sites} have reported and the leases of evicted workers have expired, or once none can have been extended.
+     *
+     * <p>Until then, the pool inherits the rates that were valid after {@code predecessorEndNanos}. No other worker can hold those.
      *
      * @param predecessorEndNanos the end of every earlier leader's authority
+     * @param bridgeEndNanos the end of every earlier leader's bridge, no earlier than {@code predecessorEndNanos}
      */
-    boolean checkCompleteness(
-            List<String> sites, Map<String, SiteAssignment> assignments, long predecessorEndNanos, long nowNanos) {
-        if (!complete) {
-            boolean unanimous = getUnanimousNanos(sites, assignments) > nowNanos - LeaseTiming.LEASE_NANOS;
-            unanimousSinceNanos = unanimous ? Math.min(unanimousSinceNanos, nowNanos) : Long.MAX_VALUE;
-            boolean evictedLeasesExpired =
-                    unanimousSinceNanos < nowNanos - LeaseTiming.LEASE_NANOS - LeaseTiming.CLOCK_MARGIN_NANOS;
-            complete = predecessorEndNanos
-                    < (evictedLeasesExpired ? nowNanos : nowNanos - LeaseTiming.MAX_EXTENSION_NANOS);
+    void updateKnownLeases(
+            List<String> sites,
+            Map<String, SiteAssignment> assignments,
+            long predecessorEndNanos,
+            long bridgeEndNanos,
+            long nowNanos) {
+        if (knownFraction == 1) {
+            return;
         }
-        return complete;
+        boolean unanimous = getUnanimousNanos(sites, assignments) > nowNanos - LeaseTiming.LEASE_NANOS;
+        unanimousSinceNanos = unanimous ? Math.min(unanimousSinceNanos, nowNanos) : Long.MAX_VALUE;
+        boolean evictedLeasesExpired =
+                unanimousSinceNanos < nowNanos - LeaseTiming.LEASE_NANOS - LeaseTiming.CLOCK_MARGIN_NANOS;
+        long knownUntilNanos = evictedLeasesExpired ? nowNanos : nowNanos - LeaseTiming.MAX_EXTENSION_NANOS;
+        if (predecessorEndNanos < knownUntilNanos) {
+            knownFraction = bridgeEndNanos < knownUntilNanos ? 1 : 0.5;
+        }
+        leases.forEach((id, lease) -> {
+            if (!isManaged(lease) && lease.getAcknowledgedNanos() > predecessorEndNanos) {
+                // A delayed request may recreate a lease that has expired, whose rate must not count twice.
+                inheritedRate += inheritedLeases.put(id, lease) == null ? lease.getValidRate() : 0;
+            }
+        });
+    }
+
+    /** Returns whether {@link #grantRates} may change the rate of {@code lease}. */
+    boolean isManaged(Lease lease) {
+        return knownFraction > 0 || inheritedLeases.containsValue(lease);
     }
 
     /** Moves the rates towards their fair shares, answers {@code requester}, and tells others of large changes. Right after an outage, each of the {@code workerCount} workers gets an equal share, because taking one back costs a round trip. */
-    void grantRates(long totalRate, int workerCount, Lease requester, long authorityEndNanos, long nowNanos) {
+    void grantRates(long linkRate, int workerCount, Lease requester, long authorityEndNanos, long nowNanos) {
+        long totalRate = Math.min(linkRate, Math.max(inheritedRate, (long) (linkRate * knownFraction)));
         List<Lease> responsiveLeases = new ArrayList<>();
         long allocatableRate = totalRate;
         long freeRate = totalRate;
         for (Lease lease : leases.values()) {
+            if (!isManaged(lease)) {
+                continue;
+            }
             freeRate -= lease.getCommittedRate();
             if (lease.isResponsive(nowNanos)) {
                 responsiveLeases.add(lease);

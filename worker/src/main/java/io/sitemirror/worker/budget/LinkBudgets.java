@@ -108,6 +108,8 @@ public final class LinkBudgets implements AutoCloseable {
             pacers.setWorkerCount(local.workers().size());
             if (leaderGenerations != null && !leaderGenerations.isContinuedBy(local.generation())) {
                 grantors.clear();
+            } else if (leaderGenerations != null && leaderGenerations.last() != local.generation()) {
+                grantors.values().removeIf(grantor -> grantor.hasLapsed(scheduler.getNanoTime()));
             }
             leaderGenerations = local.leader().equals(membership.getSelf())
                     ? GenerationRange.extend(leaderGenerations, local.generation(), scheduler.getNanoTime())
@@ -145,9 +147,16 @@ public final class LinkBudgets implements AutoCloseable {
                 LeaseRequest request = LeaseRequest.parseFrom(message.nioBuffer());
                 LeaseGrantor grantor = grantors.get(request.getLink());
                 LinkConfig link = links.get(request.getLink());
+                LeaseHolder holder = holders.get(request.getLink());
                 // A holder may learn of a new leader or link before this worker does; it repeats its request.
-                if (grantor != null && link != null) {
-                    grantor.onRequest(connection, request, link, assignments, scheduler.getNanoTime());
+                if (grantor != null && link != null && holder != null) {
+                    grantor.onRequest(
+                            connection,
+                            request,
+                            link,
+                            assignments,
+                            holder.getMembershipStartNanos(),
+                            scheduler.getNanoTime());
                 }
             }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single scenarios in virtual time, at a round trip of 90 ms. */
 class LinkBudgetsTest {
@@ -60,6 +61,123 @@ class LinkBudgetsTest {
     }
 
     @Test
+    void endsUnequalBacklogsTogether() {
+        SimulatedLoad small = link.north.members.get(0).data;
+        SimulatedLoad large = link.east.members.get(0).data;
+        small.addBytes(3 * BUDGET);
+        large.addBytes(6 * BUDGET);
+        link.simulation.advanceTime(ofMillis(500));
+
+        assertThat(link.measureUtilization(link.inboundWire, ofMillis(8_500))).isGreaterThan(0.96);
+        assertThat(small.getQueuedBytes()).isPositive();
+        link.simulation.advanceTime(ofSeconds(1));
+        assertThat(small.getQueuedBytes() + large.getQueuedBytes()).isZero();
+    }
+
+    @Test
+    void reassignsTheShareOfABacklogThatCannotBeSent() {
+        link.east.members.get(0).data.addBlockedBacklog(1L << 40);
+        link.east.members.get(0).data.setSteadyRate(0.1 * BUDGET, link.random);
+        link.north.members.get(0).data.startBacklog();
+        link.simulation.advanceTime(ofSeconds(2));
+
+        assertThat(link.measureUtilization(link.inboundWire, ofSeconds(10))).isGreaterThan(0.95);
+    }
+
+    @Test
+    void followsARisingLoadDuringAnotherBacklog() {
+        SimulatedLoad steady = link.east.members.get(0).data;
+        steady.setSteadyRate(0.1 * BUDGET, link.random);
+        link.north.members.get(0).data.startBacklog();
+        link.simulation.advanceTime(ofSeconds(10));
+
+        steady.setSteadyRate(0.3 * BUDGET, link.random);
+        steady.pollMaxDelay();
+        link.simulation.advanceTime(ofSeconds(10));
+
+        assertThat(steady.pollMaxDelay()).isLessThan(ofMillis(500));
+    }
+
+    @Test
+    void keepsHalfTheRatesThroughABrokerFailoverWhileASiteIsDark() {
+        link.north.members.forEach(worker -> worker.process.kill());
+        startBacklogs();
+        link.simulation.advanceTime(ofSeconds(4));
+
+        link.harbor.coordinatorOutageCount++;
+        link.simulation.advanceTime(ofSeconds(2));
+        assertThat(link.measureUtilization(link.inboundWire, ofSeconds(15))).isGreaterThan(0.48);
+        assertThat(link.outboundWire.getRecentRate(ofSeconds(15)) / BUDGET).isGreaterThan(0.48);
+
+        link.harbor.coordinatorOutageCount--;
+        link.simulation.advanceTime(ofMillis(500));
+        assertThat(link.measureUtilization(link.inboundWire, ofSeconds(1))).isGreaterThan(0.97);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staysWithinTheBudgetWhileEachOfTwoLeadersHasOnePeerSite(boolean generationsRestart) {
+        List<Worker> oldWorkers = List.copyOf(link.harbor.members);
+        link.north.members.forEach(worker -> link.network.cut(
+                worker.getSelf().address(), oldWorkers.get(0).getSelf().address()));
+        link.east.members.forEach(worker -> worker.directoryUnreachable = true);
+        startBacklogs();
+        link.simulation.advanceTime(ofSeconds(5));
+
+        oldWorkers.forEach(link.harbor::evictMember);
+        if (generationsRestart) {
+            link.harbor.deleteGroup();
+        }
+        link.harbor.startWorker().data.startBacklog();
+        link.simulation.advanceTime(ofSeconds(30));
+
+        assertThat(link.measureUtilization(link.inboundWire, ofSeconds(1))).isGreaterThan(0.97);
+        assertThat(link.measureUtilization(link.outboundWire, ofSeconds(1))).isGreaterThan(0.97);
+    }
+
+    @Test
+    void staysWithinTheBudgetWhenAllWorkersAreReplacedButKeepRunning() {
+        startBacklogs();
+        link.workers.forEach(worker -> worker.directoryUnreachable = true);
+
+        for (SimulatedLink.Site site : link.sites) {
+            site.deleteGroup();
+            site.startWorker().data.startBacklog();
+        }
+        link.simulation.advanceTime(ofSeconds(3));
+
+        assertThat(link.measureUtilization(link.inboundWire, ofSeconds(10))).isBetween(0.97, 1.0);
+    }
+
+    @Test
+    void doesNotMistakeARestartedGenerationForAnEviction() {
+        Worker leader = link.harbor.members.get(0);
+        leader.directoryUnreachable = true;
+        link.north.members.forEach(worker -> worker.process.kill());
+        link.north.deleteGroup();
+        Worker restarted = link.north.startWorker();
+        startBacklogs();
+
+        link.network.cut(restarted.getSelf().address(), leader.getSelf().address());
+        link.simulation.advanceTime(ofSeconds(4));
+
+        assertThat(restarted.pacer.getRate()).isPositive();
+        assertThat(link.measureUtilization(link.inboundWire, ofSeconds(1))).isBetween(0.97, 1.0);
+    }
+
+    @Test
+    void changesRatesSoonAfterTheFailureOfTheLeaderWhileASiteIsDark() {
+        link.north.members.forEach(worker -> worker.process.kill());
+        link.simulation.advanceTime(ofSeconds(7));
+
+        killWorker(link.harbor.members.get(0));
+        link.east.startWorker().data.startBacklog();
+        link.simulation.advanceTime(ofMillis(2_200));
+
+        assertThat(link.measureUtilization(link.inboundWire, ofSeconds(1))).isGreaterThan(0.95);
+    }
+
+    @Test
     void reassignsTheShareOfAnEvictedWorker() {
         startBacklogs();
 
@@ -91,9 +209,10 @@ class LinkBudgetsTest {
         assertThat(link.measureUtilization(link.inboundWire, ofSeconds(10))).isGreaterThan(0.97);
     }
 
-    @Test
-    void keepsGrantingWhileAllCoordinatorsAreUnavailable() {
-        link.sites.forEach(site -> site.coordinatorOutageCount++);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void keepsGrantingWhileTheCoordinatorOfAnySiteIsUnavailable(int siteIndex) {
+        link.sites.get(siteIndex).coordinatorOutageCount++;
 
         startBacklogs();
 

@@ -103,6 +103,12 @@ final class SimulatedLink {
             }
         }
 
+        /** Evicts all members. Kafka then deletes the empty group, which restarts its generations. */
+        void deleteGroup() {
+            List.copyOf(members).forEach(this::evictMember);
+            generation = 0;
+        }
+
         private void startGeneration() {
             generation++;
             List<WorkerInfo> infos = members.stream().map(Worker::getSelf).toList();

@@ -25,6 +25,7 @@ final class SimulatedLoad implements PacedFlow {
     private final Priority priority;
     private Cancellable arrivals = () -> {};
     private long queuedBytes;
+    private long blockedBytes;
     private long sentBytes;
     private long maxDelayNanos;
 
@@ -58,6 +59,11 @@ final class SimulatedLoad implements PacedFlow {
         scheduler.execute(() -> pacer.requestTransmission(this));
     }
 
+    /** Adds a backlog that never becomes sendable, like that of a blocked partition. */
+    void addBlockedBacklog(long byteCount) {
+        blockedBytes += byteCount;
+    }
+
     long getQueuedBytes() {
         return queuedBytes;
     }
@@ -81,7 +87,7 @@ final class SimulatedLoad implements PacedFlow {
 
     @Override
     public long getBacklogBytes() {
-        return queuedBytes;
+        return queuedBytes + blockedBytes;
     }
 
     @Override

@@ -6,10 +6,13 @@ package io.sitemirror.worker.link.pacing;
  *
  * <p>Invariant: in any second, at most the reserve, the leased bytes and 10 ms of the leased rate become available.
  * Bytes that were sent without being available are a debt, which the bucket repays before it admits more.
+ *
+ * <p>A burst may overdraw the bucket by bytes that overflowed it during the last half second. The invariant still holds: a second that ends with an overdraft contains the overflow.
  */
 final class Allowance {
     private static final double BURST_SECONDS = 0.010;
-    private static final double SHORT_WAIT_SECONDS = 0.006;
+    private static final double MAX_OVERDRAFT_SECONDS = Pacer.MAX_OVERDRAFT.toNanos() / 1e9;
+    private static final double OVERDRAFT_EXPIRY_NANOS = 500e6;
     private static final double MAX_DEBT_SECONDS = 0.5;
 
     private final SlidingWindowCounter reserveUse;
@@ -20,6 +23,7 @@ final class Allowance {
     private long minBucketSize;
     private long reserveSize;
     private double tokens;
+    private double overdraftLimit;
     private double overflowBytes;
     private long consumedBytes;
 
@@ -33,11 +37,14 @@ final class Allowance {
     void advanceTime(long newNanos) {
         long leasedNanos = Math.max(0, Math.min(newNanos - nowNanos, leaseExpiryNanos - nowNanos));
         tokens += leasedRate * (leasedNanos / 1e9);
+        double expiredFraction = (newNanos - nowNanos) / OVERDRAFT_EXPIRY_NANOS;
         nowNanos = newNanos;
         reserveUse.advanceTime(nowNanos);
         recentDebt.advanceTime(nowNanos);
         double excess = Math.max(0, tokens - getBucketSize());
         overflowBytes += excess;
+        double maxOverdraft = getRate() * MAX_OVERDRAFT_SECONDS;
+        overdraftLimit = Math.min(maxOverdraft, Math.max(0, overdraftLimit - maxOverdraft * expiredFraction) + excess);
         // A debt older than a second shares no window with future traffic.
         tokens = Math.max(tokens - excess, (double) -recentDebt.getSum());
     }
@@ -61,14 +68,8 @@ final class Allowance {
         return minBucketSize + (long) (getRate() * BURST_SECONDS);
     }
 
-    /** Returns the limit for a flow with {@code waitingBytes}. Data saves the reserve for what would wait longest. */
-    long getAvailableBytes(Priority priority, long waitingBytes) {
-        long reserveBytes = getReserveBytes(priority);
-        if (priority == Priority.DATA) {
-            reserveBytes = Math.min(
-                    reserveBytes, Math.max(0, (long) (waitingBytes - tokens - getRate() * SHORT_WAIT_SECONDS)));
-        }
-        return getBucketBytes() + reserveBytes;
+    long getAvailableBytes(Priority priority) {
+        return Math.max(0, (long) (tokens + overdraftLimit)) + getReserveBytes(priority);
     }
 
     /** Takes {@code byteCount} from the bucket, then from the reserve, and the remainder as a debt. */

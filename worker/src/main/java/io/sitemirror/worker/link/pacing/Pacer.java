@@ -22,6 +22,9 @@ public final class Pacer {
      */
     public record Usage(long usedBytes, long unusedBytes, long backlogBytes) {}
 
+    /** How far a pacer may run ahead of its lease. */
+    public static final Duration MAX_OVERDRAFT = Duration.ofMillis(10);
+
     private static final int MIN_WRITE_SIZE = 256;
     private static final int MIN_QUANTUM = 11 * WireSize.PACKET_SIZE;
     private static final int MAX_QUANTUM = 256 << 10;
@@ -164,7 +167,7 @@ public final class Pacer {
         Priority priority = flow.getPriority();
         long payloadBytes = flow.getSendableBytes();
         long sendableBytes = WireSize.addHeaders(payloadBytes);
-        long availableBytes = getAllowance().getAvailableBytes(priority, sendableBytes);
+        long availableBytes = getAllowance().getAvailableBytes(priority);
         long quantum = clamp(allowance.getRate() / 500, MIN_QUANTUM, MAX_QUANTUM);
         long bucketSize = allowance.getBucketSize();
         // Waiting for only a part of the bucket leaves the rest to absorb a late timer.
