@@ -57,7 +57,10 @@ for a conflict. It is reported, and `failover` resolves it.
 **Seed 556** failed at d38b218 with 30 instead of 16. A trace showed Harbor detect its restart, fail its first
 transaction, and reload within the continuity timeout, so its dead members counted as active. 5f68a87 fixed that cause,
 and a scenario test now fails without that fix. **Seed 310** failed with the first version of the new conflict rule: an
-unchanged commit cleared the override count in memory only.
+unchanged commit cleared the override count in memory only. **Seeds 2446 and 7008** left Harbor at an old position for
+good: East exported an adopted offset to Harbor alone, and died before storing it. A generation that no commit caused
+is now exported only once it is stored. A power loss that removes an exported generation from both topics can still
+have that effect, until the group next commits at that site.
 
 ## The history checker
 

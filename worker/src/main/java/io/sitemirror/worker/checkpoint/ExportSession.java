@@ -156,7 +156,10 @@ final class ExportSession implements ConnectionHandler {
             PositionState position = positions.next();
             Checkpoint checkpoint = position.findCheckpoint(scope.site());
             OriginPartition origin = scope.findExportedOrigin(position.partition, connection.getPeerSite());
-            if (checkpoint != null && origin != null && position.group.included) {
+            if (checkpoint != null
+                    && origin != null
+                    && position.group.included
+                    && position.unstoredGenerationCount == 0) {
                 encoder.addCheckpoint(position.group.name, origin, checkpoint);
             }
         }

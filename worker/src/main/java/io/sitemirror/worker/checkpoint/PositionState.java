@@ -69,6 +69,9 @@ final class PositionState {
     /** Whether an application has committed the translation in {@link #committedOffset} unchanged. */
     boolean translationRepeated;
 
+    /** How many generations that a successor could not derive from the log are not stored yet. They delay the export. */
+    int unstoredGenerationCount;
+
     boolean refreshDue;
     TranslationState translationState = TranslationState.NONE;
 

@@ -30,6 +30,7 @@ final class ShardState {
     final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
     final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
     final WaitingPositions waitingPositions = new WaitingPositions();
+    private final List<PositionState> generationsToStore = new ArrayList<>();
 
     private final Map<TopicPartition, List<PositionState>> positionsByPartition = PartitionMaps.createMap();
     private final Scheduler clock;
@@ -247,8 +248,26 @@ final class ShardState {
         }
     }
 
+    /**
+     * Returns a generation that no commit caused. If it were exported and then lost, a site that received it would keep
+     * it, and the others would never supersede it. A lost seed is harmless, because any commit takes precedence.
+     */
     Generation createGeneration(PositionState position, Generation.Kind kind) {
+        if (kind == Generation.Kind.COMMIT) {
+            position.unstoredGenerationCount++;
+            generationsToStore.add(position);
+        }
         return Generation.createAfter(position.getGenerations(), scope.site(), 0, kind, clock.getCurrentTimeMillis());
+    }
+
+    /** Returns the task that exports the generations created so far, to be run once they are stored. */
+    Runnable takeGenerationExportTask() {
+        List<PositionState> positions = List.copyOf(generationsToStore);
+        generationsToStore.clear();
+        return () -> {
+            positions.forEach(position -> position.unstoredGenerationCount--);
+            positionsToExport.addAll(positions);
+        };
     }
 
     void setUnclamped(PositionState position, @Nullable OriginPosition unclamped) {

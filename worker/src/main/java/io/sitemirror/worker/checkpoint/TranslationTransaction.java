@@ -101,7 +101,11 @@ final class TranslationTransaction {
         }
         decided = true;
         committed = acceptedWrites.stream().allMatch(planner::isStillValid);
-        Runnable endTransaction = () -> session.endTransaction(committed, () -> ended = true);
+        Runnable exportGenerations = committed ? state.takeGenerationExportTask() : () -> {};
+        Runnable endTransaction = () -> session.endTransaction(committed, () -> {
+            ended = true;
+            exportGenerations.run();
+        });
         if (committed) {
             tail.applyOpenTranslations();
             acceptedWrites.forEach(write -> state.setUnclamped(write.position(), write.getUnclamped()));

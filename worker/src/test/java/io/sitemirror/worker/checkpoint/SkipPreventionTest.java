@@ -231,6 +231,25 @@ class SkipPreventionTest extends PositionScenario {
         assertPositions(200, 200, 200);
     }
 
+    @Test
+    void adoptionThatWasNotStoredBlocksNoLaterCheckpoint() {
+        mesh.cutLink(north, east);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        harbor.commitPosition("billing-1", ORIGIN, 1);
+        mesh.advanceSeconds(8);
+        // Restoring the other group's offset delays the transaction that stores the adoption.
+        east.coordinator.serviceTime = Duration.ofSeconds(5);
+        east.coordinator.commitOffset("billing-1", east.getPartition(ORIGIN), null);
+        commitAndWait(east, 100);
+        east.coordinator.serviceTime = Duration.ZERO;
+        east.killWorkers();
+        east.leaveGroup(GROUP);
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+        commitAndWait(north, 200);
+        assertPositions(200, 200, 200);
+    }
+
     private void restartWorkers(SimulatedSite site) {
         site.killWorkers();
         site.restoreWorkers();
