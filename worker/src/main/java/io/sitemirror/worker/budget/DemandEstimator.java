@@ -26,7 +26,7 @@ final class DemandEstimator {
     private static final double MAX_UNUSED_FRACTION = 0.05;
 
     /** For this many samples, TCP's slow start or the first fetches may keep a backlog from using its share. */
-    private static final int RAMP_UP_SAMPLE_COUNT = 16;
+    private static final int RAMP_UP_SAMPLE_COUNT = 30;
 
     /** A shorter interruption, such as a pause, ends before another worker could use the share. */
     private static final int INTERRUPTION_SAMPLE_COUNT = 8;

@@ -45,6 +45,12 @@ final class ShareAllocator {
                 getDrainRates(demands, MIN_DRAIN_SECONDS),
                 remainder);
 
+        // A worker that pauses often uses only a part of any share, so its limit must not lower it while rate is free.
+        List<Demand> relaxedDemands = demands.stream()
+                .map(demand -> new Demand(demand.steadyRate(), demand.backlogBytes(), 2 * demand.maxRate()))
+                .toList();
+        raiseRates(drainRates, equalWeights, getDrainRates(relaxedDemands, MIN_DRAIN_SECONDS), remainder);
+
         // Half of the headroom is divided by steady rate, and half in equal parts.
         double headroom = remainder - getSum(drainRates);
         long[] shares = new long[count];

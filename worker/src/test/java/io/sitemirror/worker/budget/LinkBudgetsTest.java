@@ -85,6 +85,19 @@ class LinkBudgetsTest {
     }
 
     @Test
+    void keepsTheShareOfTheOnlyBacklogThroughFrequentPauses() {
+        Worker worker = link.north.members.get(0);
+        worker.data.startBacklog();
+        link.simulation.scheduleRepeatedly(ofMillis(150), () -> {
+            worker.process.pause();
+            link.simulation.schedule(ofMillis(45), worker.process::resume);
+        });
+        link.simulation.advanceTime(ofSeconds(10));
+
+        assertThat(worker.pacer.getRate()).isGreaterThan((long) (0.95 * BUDGET));
+    }
+
+    @Test
     void followsARisingLoadDuringAnotherBacklog() {
         SimulatedLoad steady = link.east.members.get(0).data;
         steady.setSteadyRate(0.1 * BUDGET, link.random);
