@@ -57,8 +57,10 @@ final class ShardSession {
                         TRANSACTION_TIMEOUT,
                         guardCallback(identity -> {
                             producer = identity;
-                            beginTransaction(() -> addPartitions(
+                            Runnable commitMarkers = () -> beginTransaction(() -> addPartitions(
                                     List.of(shard.getStatePartition()), () -> endTransaction(true, onSuccess)));
+Runnable retry = () -> fenceShard(onSuccess);
+checkEpoch(shard.getOffsetsPartition(), () -> checkEpoch(shard.getStatePartition(), () -> checkEpoch(shard.getClampedPartition(), commitMarkers, retry), retry), retry);
                         }),
                         this::fail);
     }
@@ -163,7 +165,12 @@ final class ShardSession {
         reads.forEach(Cancellable::cancel);
     }
 
-    private void addPartitions(List<TopicPartition> partitions, Runnable onSuccess) {
+    /** A coordinator that lost its log's tail issues used epochs, whose markers are rejected forever or are ambiguous. */
+private void checkEpoch(TopicPartition partition, Runnable onUnused, Runnable onUsed) {
+reads.add(context.logs().findProducerEpochs(partition, guardCallback(epochs -> (epochs.getOrDefault(getProducer().producerId(), -1) < getProducer().epoch() ? onUnused : onUsed).run()), this::fail));
+}
+
+private void addPartitions(List<TopicPartition> partitions, Runnable onSuccess) {
         context.transactions()
                 .addPartitions(
                         getProducer(),

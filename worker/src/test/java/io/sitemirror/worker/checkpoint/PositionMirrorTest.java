@@ -392,6 +392,22 @@ class PositionMirrorTest extends PositionScenario {
     }
 
     @Test
+void resumesAfterTheTransactionCoordinatorLostProducerEpochs() {
+for (int restartCount = 0; restartCount < 3; restartCount++) {
+east.killWorkers();
+mesh.restoreAll();
+mesh.advanceSeconds(4);
+}
+east.killWorkers();
+east.cluster.getCoordinator().loseEpochs(2);
+mesh.restoreAll();
+mesh.advanceSeconds(4);
+commitAndWait(north, 110);
+
+assertPositions(110, 110, 110);
+}
+
+@Test
     void ignoresForeignRecordsInTheStateTopic() {
         north.coordinator
                 .getLog(ShardId.STATE_TOPIC, GROUP)
