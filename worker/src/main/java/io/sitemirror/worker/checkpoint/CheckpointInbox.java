@@ -9,7 +9,8 @@ import org.apache.kafka.common.TopicPartition;
  *
  * <p>A new generation is merged only after the tail has read a marker that was requested after its arrival. A commit
  * that is read late thus never supersedes a generation that arrived after it was made. An advance within a known
- * generation does not affect the order of commits and needs no marker.
+ * generation does not affect the order of commits and needs no marker. Nor does a first checkpoint of a group that has
+ * never run at this site: a consumer that finds no position skips records.
  */
 final class CheckpointInbox {
     private record Key(PositionState position, String site) {}
@@ -25,7 +26,12 @@ final class CheckpointInbox {
     }
 
     void addCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
-        received.put(new Key(state.getOrCreatePosition(groupName, partition), checkpoint.getSite()), checkpoint);
+        PositionState position = state.getOrCreatePosition(groupName, partition);
+if (position.checkpoints.isEmpty() && position.recordOffset == PositionState.NO_OFFSET && !position.group.hasLocalClients()) {
+state.mergeCheckpoint(position, checkpoint);
+planner.prefetchTranslation(position, checkpoint);
+}
+received.put(new Key(position, checkpoint.getSite()), checkpoint);
     }
 
     /** Merges the advances, queues the new generations for the next marker, and returns whether a lookup is pending. */

@@ -69,7 +69,10 @@ final class GroupState {
         return getSubscribedTopics().isEmpty() ? lastSubscribedTopics : getSubscribedTopics();
     }
 
-    boolean isShareGroup() {
+    /** Returns whether a client is known to have joined or committed at this site. */
+boolean hasLocalClients() { return leaderEpoch >= 0; }
+
+boolean isShareGroup() {
         return subscriptions.containsKey(Subscription.SHARE_GROUP_KEY);
     }
 

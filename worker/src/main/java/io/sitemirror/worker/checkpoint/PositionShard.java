@@ -276,14 +276,13 @@ final class PositionShard {
         importProgress.beginTransaction(planner.getEvaluationCount(), state.positionsToTranslate.size());
         if (writes.isEmpty()
                 && !inbox.needsMarker()
-                && state.positionsToStore.isEmpty()
-                && state.subscriptionsToStore.isEmpty()
+                && !isStoreDue()
                 && Math.abs(nowMs - progress.getTimeMs()) < PROGRESS_INTERVAL_MS) {
             importProgress.finishTransaction(true);
             return;
         }
         startStep();
-        if (!inbox.needsMarker() && state.positionsToTranslate.isEmpty()) {
+        if (!inbox.needsMarker() && state.positionsToTranslate.isEmpty() && !writes.isEmpty()) {
             nextTransactionNanos = stepStartNanos + TRANSACTION_INTERVAL_NANOS;
         }
         transaction = new TranslationTransaction(
@@ -291,7 +290,12 @@ final class PositionShard {
         transaction.begin();
     }
 
-    private StoredShardProgress advanceProgress() {
+    private boolean isStoreDue() {
+return !(state.positionsToStore.isEmpty() && state.subscriptionsToStore.isEmpty())
+&& scheduler.getNanoTime() - stepStartNanos >= TRANSACTION_INTERVAL_NANOS;
+}
+
+private StoredShardProgress advanceProgress() {
         progress = progress.toBuilder()
                 .setReadOffset(readPosition.offset())
                 .setReadLeaderEpoch(readPosition.leaderEpoch())
