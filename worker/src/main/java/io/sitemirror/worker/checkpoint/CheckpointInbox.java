@@ -27,11 +27,13 @@ final class CheckpointInbox {
 
     void addCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
         PositionState position = state.getOrCreatePosition(groupName, partition);
-if (position.checkpoints.isEmpty() && position.recordOffset == PositionState.NO_OFFSET && !position.group.hasLocalClients()) {
-state.mergeCheckpoint(position, checkpoint);
-planner.prefetchTranslation(position, checkpoint);
-}
-received.put(new Key(position, checkpoint.getSite()), checkpoint);
+        if (position.checkpoints.isEmpty()
+                && position.recordOffset == PositionState.NO_OFFSET
+                && !position.group.hasLocalClients()) {
+            state.mergeCheckpoint(position, checkpoint);
+            planner.prefetchTranslation(position, checkpoint);
+        }
+        received.put(new Key(position, checkpoint.getSite()), checkpoint);
     }
 
     /** Merges the advances, queues the new generations for the next marker, and returns whether a lookup is pending. */

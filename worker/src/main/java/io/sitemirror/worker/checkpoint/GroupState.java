@@ -70,9 +70,11 @@ final class GroupState {
     }
 
     /** Returns whether a client is known to have joined or committed at this site. */
-boolean hasLocalClients() { return leaderEpoch >= 0; }
+    boolean hasLocalClients() {
+        return leaderEpoch >= 0;
+    }
 
-boolean isShareGroup() {
+    boolean isShareGroup() {
         return subscriptions.containsKey(Subscription.SHARE_GROUP_KEY);
     }
 

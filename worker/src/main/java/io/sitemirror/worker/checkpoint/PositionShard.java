@@ -198,7 +198,7 @@ final class PositionShard {
     }
 
     private void queuePosition(PositionState position) {
-        if (position.translationState == TranslationState.CLAMPED && position.unconvertedCommit == null) {
+        if (position.clamped && position.unconvertedCommit == null) {
             clampedPositionsToAdvance.add(position);
         } else {
             state.requestEvaluation(position);
@@ -291,11 +291,11 @@ final class PositionShard {
     }
 
     private boolean isStoreDue() {
-return !(state.positionsToStore.isEmpty() && state.subscriptionsToStore.isEmpty())
-&& scheduler.getNanoTime() - stepStartNanos >= TRANSACTION_INTERVAL_NANOS;
-}
+        return !(state.positionsToStore.isEmpty() && state.subscriptionsToStore.isEmpty())
+                && scheduler.getNanoTime() - stepStartNanos >= TRANSACTION_INTERVAL_NANOS;
+    }
 
-private StoredShardProgress advanceProgress() {
+    private StoredShardProgress advanceProgress() {
         progress = progress.toBuilder()
                 .setReadOffset(readPosition.offset())
                 .setReadLeaderEpoch(readPosition.leaderEpoch())

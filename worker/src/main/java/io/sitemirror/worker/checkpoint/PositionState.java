@@ -59,6 +59,9 @@ final class PositionState {
     /** Whether {@link WaitingPositions} contains this position. */
     boolean waiting;
 
+    /** Whether the last translation, which may not be committed yet, was clamped. */
+    boolean clamped;
+
     /** The commits in applications' open transactions. */
     int openCommitCount;
 

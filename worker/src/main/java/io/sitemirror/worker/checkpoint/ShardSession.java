@@ -59,8 +59,14 @@ final class ShardSession {
                             producer = identity;
                             Runnable commitMarkers = () -> beginTransaction(() -> addPartitions(
                                     List.of(shard.getStatePartition()), () -> endTransaction(true, onSuccess)));
-Runnable retry = () -> fenceShard(onSuccess);
-checkEpoch(shard.getOffsetsPartition(), () -> checkEpoch(shard.getStatePartition(), () -> checkEpoch(shard.getClampedPartition(), commitMarkers, retry), retry), retry);
+                            Runnable retry = () -> fenceShard(onSuccess);
+                            checkEpoch(
+                                    shard.getOffsetsPartition(),
+                                    () -> checkEpoch(
+                                            shard.getStatePartition(),
+                                            () -> checkEpoch(shard.getClampedPartition(), commitMarkers, retry),
+                                            retry),
+                                    retry);
                         }),
                         this::fail);
     }
@@ -166,11 +172,20 @@ checkEpoch(shard.getOffsetsPartition(), () -> checkEpoch(shard.getStatePartition
     }
 
     /** A coordinator that lost its log's tail issues used epochs, whose markers are rejected forever or are ambiguous. */
-private void checkEpoch(TopicPartition partition, Runnable onUnused, Runnable onUsed) {
-reads.add(context.logs().findProducerEpochs(partition, guardCallback(epochs -> (epochs.getOrDefault(getProducer().producerId(), -1) < getProducer().epoch() ? onUnused : onUsed).run()), this::fail));
-}
+    private void checkEpoch(TopicPartition partition, Runnable onUnused, Runnable onUsed) {
+        reads.add(context.logs()
+                .findProducerEpochs(
+                        partition,
+                        guardCallback(
+                                epochs -> (epochs.getOrDefault(getProducer().producerId(), -1)
+                                                        < getProducer().epoch()
+                                                ? onUnused
+                                                : onUsed)
+                                        .run()),
+                        this::fail));
+    }
 
-private void addPartitions(List<TopicPartition> partitions, Runnable onSuccess) {
+    private void addPartitions(List<TopicPartition> partitions, Runnable onSuccess) {
         context.transactions()
                 .addPartitions(
                         getProducer(),

@@ -137,6 +137,11 @@ final class ShardState {
 
     /** Records what the broker holds, without treating it as the application's progress. */
     void setCommittedOffset(PositionState position, long offset, String metadata, boolean imported) {
+        storeCommittedOffset(position, offset, metadata, imported);
+        requestEvaluation(position);
+    }
+
+    private void storeCommittedOffset(PositionState position, long offset, String metadata, boolean imported) {
         if (!imported && (offset == PositionState.NO_OFFSET || position.committedOffset == PositionState.NO_OFFSET)) {
             requestTopicCheck(position);
         }
@@ -147,15 +152,15 @@ final class ShardState {
         if (position.unclamped != null) {
             clampedPositionsToStore.add(position);
         }
-        markChanged(position);
+        positionsToStore.add(position);
     }
 
-    /** Applies a commit of the translator. */
+    /** Applies a commit of the translator. Evaluating it again would advance a clamped position in every transaction. */
     void applyTranslation(PositionState position, GroupRecord.OffsetCommit commit) {
         position.displaced |= position.hasOwnCommit() && position.isSubscribed();
         position.refreshDue = false;
         position.discardUnconvertedCommits();
-        setCommittedOffset(position, commit.offset(), commit.metadata(), true);
+        storeCommittedOffset(position, commit.offset(), commit.metadata(), true);
     }
 
     /** Applies the expiry or deletion of the committed offset. A translation is then committed again. */

@@ -245,6 +245,7 @@ final class TranslationPlanner {
     private @Nullable Write translatePosition(PositionState position, Selection selection) {
         Write write = position.confirmTopic(offsets) ? findLowestTranslation(position, selection) : null;
         if (write == null) {
+            position.clamped = false;
             state.waitingPositions.addPosition(position);
             summary.setState(
                     position,
@@ -324,7 +325,8 @@ final class TranslationPlanner {
 
     private @Nullable Write createWrite(PositionState position, Checkpoint checkpoint) {
         LocalPosition local = offsets.toLocal(position.partition, checkpoint.position());
-        if (local == null || local.kind() == LocalPosition.Kind.CLAMPED) {
+        position.clamped = local != null && local.kind() == LocalPosition.Kind.CLAMPED;
+        if (local == null || position.clamped) {
             state.waitingPositions.addPosition(position);
         }
         return local == null ? null : new Write(position, checkpoint, local, position.recordOffset);

@@ -392,22 +392,37 @@ class PositionMirrorTest extends PositionScenario {
     }
 
     @Test
-void resumesAfterTheTransactionCoordinatorLostProducerEpochs() {
-for (int restartCount = 0; restartCount < 3; restartCount++) {
-east.killWorkers();
-mesh.restoreAll();
-mesh.advanceSeconds(4);
-}
-east.killWorkers();
-east.cluster.getCoordinator().loseEpochs(2);
-mesh.restoreAll();
-mesh.advanceSeconds(4);
-commitAndWait(north, 110);
+    void resumesAfterTheTransactionCoordinatorLostProducerEpochs() {
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            east.killWorkers();
+            mesh.restoreAll();
+            mesh.advanceSeconds(4);
+        }
+        east.killWorkers();
+        east.cluster.getCoordinator().loseEpochs(2);
+        mesh.restoreAll();
+        mesh.advanceSeconds(4);
+        commitAndWait(north, 110);
 
-assertPositions(110, 110, 110);
-}
+        assertPositions(110, 110, 110);
+    }
 
-@Test
+    @Test
+    void limitsTheRateOfCommitsThatOnlyFollowAGrowingCopy() {
+        harbor.setEndOffset(ORIGIN, 200);
+        IntStream.range(0, 2_000).forEach(index -> north.commitPosition("group-" + index, ORIGIN, 900));
+        mesh.advanceSeconds(5);
+        List<Long> offsets = new ArrayList<>();
+        harbor.coordinator.listener = (commit, recordOffset, replacesOffset) -> offsets.add(commit.offset());
+        for (int endOffset = 201; endOffset <= 320; endOffset++) {
+            harbor.setEndOffset(ORIGIN, endOffset);
+            mesh.simulation.advanceTime(Duration.ofMillis(100));
+        }
+
+        assertThat(offsets).hasSizeBetween(3 * 2_000, 7 * 2_000);
+    }
+
+    @Test
     void ignoresForeignRecordsInTheStateTopic() {
         north.coordinator
                 .getLog(ShardId.STATE_TOPIC, GROUP)
