@@ -28,6 +28,11 @@ final class TailFetcher extends Fetcher {
     private static final Duration MAX_WAIT = Duration.ofMillis(250);
     private static final Duration JOIN_TIMEOUT = Duration.ofMillis(20);
 
+    /**
+     * A broker reads every partition of the session on each fetch. A larger session waits a multiple of the interval, which bounds that cost; see {@code journal/fetch-strategy.md}.
+     */
+    private static final int PARTITIONS_PER_INTERVAL = 500;
+
     private final Map<PartitionKey, SessionPartition> partitions = new LinkedHashMap<>();
     private final Set<SessionPartition> changedPartitions = new LinkedHashSet<>();
     private final List<BrokerCursor> joiningCursors = new ArrayList<>();
@@ -49,7 +54,7 @@ final class TailFetcher extends Fetcher {
     void addCursor(BrokerCursor cursor) {
         if (joiningCursors.isEmpty()) {
             long previousRequestCount = requestCount;
-            context.getScheduler().schedule(JOIN_TIMEOUT.plusNanos(intervalNanos), () -> {
+            context.getScheduler().schedule(JOIN_TIMEOUT.plusNanos(getIntervalCount() * intervalNanos), () -> {
                 if (requestCount == previousRequestCount) {
                     takeJoiningCursors().forEach(BrokerCursor::requestFetch);
                 }
@@ -73,7 +78,8 @@ final class TailFetcher extends Fetcher {
     @Override
     boolean fillRequest(FetchRequestData request) {
         // Multiples of the interval align the fetches of all brokers, so that their responses share wake-ups.
-        nextFetchNanos = (Math.floorDiv(context.getScheduler().getNanoTime(), intervalNanos) + 1) * intervalNanos;
+        nextFetchNanos = (Math.floorDiv(context.getScheduler().getNanoTime(), intervalNanos) + getIntervalCount())
+                * intervalNanos;
         requestCount++;
         for (BrokerCursor cursor : takeJoiningCursors()) {
             if (!cursor.detachIfInactive()) {
@@ -148,6 +154,10 @@ final class TailFetcher extends Fetcher {
         changedPartitions.clear();
         joiningCursors.clear();
         sessionEpoch = FetchMetadata.INITIAL_EPOCH;
+    }
+
+    private long getIntervalCount() {
+        return Math.max(1, Math.round((double) partitions.size() / PARTITIONS_PER_INTERVAL));
     }
 
     private List<BrokerCursor> takeJoiningCursors() {
