@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
 /** Lets partitions append at the same instant, so that their batches share produce requests. */
 final class AppendScheduler {
     /** The minimum time between rounds; see {@code journal/produce-batching.md}. */
-    private static final Duration ROUND_INTERVAL = Duration.ofMillis(4);
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(2);
     /** A round starts early once this many bytes wait, because a larger request saves nothing more. */
     private static final long FULL_ROUND_SIZE = 256 * 1024;
 

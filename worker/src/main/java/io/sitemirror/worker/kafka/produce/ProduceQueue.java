@@ -35,7 +35,9 @@ import org.apache.kafka.common.requests.ProduceResponse;
 final class ProduceQueue {
     private static final int FIRST_CONNECTION_INDEX = 1;
     private static final int CONNECTION_COUNT = 4;
-    private static final int TARGET_REQUEST_SIZE = 2 << 20;
+
+    /** Netty pools buffers of up to 1 MiB; a larger request would be allocated and zeroed each time. */
+    private static final int TARGET_REQUEST_SIZE = 1_010_000;
 
     /** The errors that a broker returns only before it has appended. NOT_LEADER_OR_FOLLOWER is not one of them. */
     private static final Set<Errors> REJECTIONS = EnumSet.of(
@@ -110,7 +112,8 @@ final class ProduceQueue {
         boolean tryAdd(Append append) {
             TopicIdPartition partition = append.partition();
             ByteBuffer bytes = append.batch().bytes();
-            if (size >= TARGET_REQUEST_SIZE || appends.putIfAbsent(partition.topicPartition(), append) != null) {
+            if ((size > 0 && size + bytes.remaining() > TARGET_REQUEST_SIZE)
+                    || appends.putIfAbsent(partition.topicPartition(), append) != null) {
                 return false;
             }
             TopicProduceData topic = topics.get(partition.topicId());
