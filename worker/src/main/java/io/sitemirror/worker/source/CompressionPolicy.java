@@ -12,14 +12,15 @@ import java.util.Map;
  *
  * <p>Time in which the sender waits for the link is spare, and the same amount may be spent on strong compression. The
  * sender thus never becomes the limit. The topics of a payload that did not shrink may send a multiple of its size
- * uncompressed before they are sampled again, unless there is spare time.
+ * uncompressed before they are sampled again.
  */
 final class CompressionPolicy {
     /** Strong compression starts with this much spare time and ends with none, because each change resets zstd. */
     private static final long MAX_SPARE_NANOS = Duration.ofMillis(100).toNanos();
 
-    private static final double INCOMPRESSIBLE_SIZE_RATIO = 0.9;
+    private static final double INCOMPRESSIBLE_SIZE_RATIO = 0.98;
     private static final double RAW_PAYLOAD_FRACTION = 0.9;
+    private static final double LINK_LIMITED_RAW_PAYLOAD_FRACTION = 0.99;
     private static final int RAW_BYTES_PER_SAMPLED_BYTE = 32;
     private static final int MIN_SAMPLE_SIZE = 16 << 10;
     private static final int MAX_TOPICS = 65_536;
@@ -82,8 +83,11 @@ final class CompressionPolicy {
         for (TopicState topic : payloadTopics) {
             incompressibleBytes += topic.rawAllowanceBytes >= topic.payloadBytes ? topic.payloadBytes : 0;
         }
-        if (incompressibleBytes > RAW_PAYLOAD_FRACTION * payloadBytes) {
-            payloadCompression = linkLimited ? Compression.FAST : Compression.NONE;
+        double rawFraction = linkLimited ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION;
+        if (incompressibleBytes > rawFraction * payloadBytes) {
+            payloadCompression = Compression.NONE;
+        } else if (incompressibleBytes > RAW_PAYLOAD_FRACTION * payloadBytes) {
+            payloadCompression = Compression.FAST;
         } else {
             payloadCompression = linkLimited ? Compression.STRONG : Compression.FAST;
         }

@@ -41,6 +41,20 @@ class CompressionPolicyTest {
         assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST);
     }
 
+    @Test
+    void compressesForALimitedLinkOnlyIfAPartOfThePayloadShrinks() {
+        sendPayload(SIZE, "images");
+        policy.addBlockedTime(ONE_SECOND_NANOS);
+        assertThat(sendPayload(SIZE, "images")).isEqualTo(Compression.NONE);
+
+        policy.beginPayload();
+        policy.addBlock("images", SIZE);
+        policy.addBlock("orders", SIZE / 20);
+        policy.endPayload();
+
+        assertThat(policy.getPayloadCompression()).isEqualTo(Compression.FAST);
+    }
+
     private Compression sendPayload(int encodedSize, String... topics) {
         policy.beginPayload();
         Stream.of(topics).forEach(topic -> policy.addBlock(topic, SIZE));
