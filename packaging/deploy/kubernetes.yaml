@@ -43,7 +43,7 @@ spec:
             periodSeconds: 2
           resources:
             requests: {cpu: "1", memory: 1536Mi}
-            limits: {memory: 1536Mi}
+            limits: {memory: 3Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -7,10 +7,12 @@ import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.config.TopicConfig;
 
-/** Checks the settings of origin topics on which P1 and P7 depend. */
+/** Checks the topic settings on which P1 and P7 depend. */
 final class DurabilityCheck {
     /** The outage that retention should outlast. */
     static final Duration MIN_RETENTION = Duration.ofHours(24);
+
+    private static final String TRANSACTION_LOG = "__transaction_state";
 
     private final SiteTopics topics;
     private final Findings findings;
@@ -52,6 +54,22 @@ final class DurabilityCheck {
                 "An outage of under " + MIN_RETENTION.toHours()
                         + " hours lets retention delete records before they are copied",
                 "Raise retention.ms above the longest outage plus its recovery time.");
+        checkTransactionLog();
+    }
+
+    private void checkTransactionLog() {
+        boolean flushed = topics.topics().stream()
+                .filter(topic -> topic.name().equals(TRANSACTION_LOG))
+                .anyMatch(hasNumber(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, count -> count == 1));
+        if (flushed) {
+            findings.addSuccess(TRANSACTION_LOG, "Has flush.messages=1.");
+        } else {
+            findings.addWarning(
+                    TRANSACTION_LOG,
+                    "Without flush.messages=1 on it, a power loss of the whole site during a takeover can leave a shard blocked.",
+                    "Set flush.messages=1 on " + TRANSACTION_LOG
+                            + ". This check sees the setting only with DescribeConfigs on that topic.");
+        }
     }
 
     private Predicate<TopicDescription> hasNumber(String key, LongPredicate condition) {

@@ -101,7 +101,11 @@ final class LoadCheck {
     private void checkUncompressedLoad(String name, LinkConfig link) {
         List<String> remoteSites = link.getRemoteSites(topics.site());
         if (!remoteSites.isEmpty()) {
-            double sent = remoteSites.size() * getBitsPerSecond(topics.getOriginTopics());
+            double sent = remoteSites.stream()
+                    .mapToDouble(target -> getBitsPerSecond(topics.getOriginTopics().stream()
+                            .filter(topic -> topics.config().hasFlow(topics.site(), target, topic.name()))
+                            .toList()))
+                    .sum();
             double received = remoteSites.stream()
                     .mapToDouble(origin -> getBitsPerSecond(topics.getCopies(origin)))
                     .sum();

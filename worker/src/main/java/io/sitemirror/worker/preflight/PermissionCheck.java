@@ -32,17 +32,11 @@ final class PermissionCheck {
 
     void run(Findings findings) throws ExecutionException, InterruptedException {
         requireOperations(topics.getOriginTopics(), AclOperation.READ, AclOperation.DESCRIBE_CONFIGS);
-        requireOperations(findTopics(InternalTopics.PREFIX), AclOperation.READ, AclOperation.WRITE);
+
         requireOperations(findTopics(OFFSETS_TOPIC), AclOperation.READ);
-        requireCreate(InternalTopics.PREFIX);
+        requireOwnership(InternalTopics.PREFIX);
         for (String origin : topics.config().getOtherSites(topics.site())) {
-            requireOperations(
-                    topics.getCopies(origin),
-                    AclOperation.READ,
-                    AclOperation.WRITE,
-                    AclOperation.ALTER,
-                    AclOperation.ALTER_CONFIGS);
-            requireCreate(OriginPartition.getRemoteTopicName(origin, ""));
+            requireOwnership(OriginPartition.getRemoteTopicName(origin, ""));
         }
         requireAuthorized(admin.describeTopics(List.of(OFFSETS_TOPIC)).allTopicNames(), "READ on topic", OFFSETS_TOPIC);
         requireAuthorized(
@@ -85,7 +79,13 @@ final class PermissionCheck {
         }
     }
 
-    private void requireCreate(String prefix) throws ExecutionException, InterruptedException {
+    private void requireOwnership(String prefix) throws ExecutionException, InterruptedException {
+        requireOperations(
+                findTopics(prefix),
+                AclOperation.READ,
+                AclOperation.WRITE,
+                AclOperation.ALTER,
+                AclOperation.ALTER_CONFIGS);
         requireAuthorized(
                 admin.createTopics(
                                 List.of(new NewTopic(prefix + PROBE_NAME, 1, (short) 1)),
