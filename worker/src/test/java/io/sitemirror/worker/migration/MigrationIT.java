@@ -125,9 +125,11 @@ class MigrationIT {
     }
 
     private void assertCompatibilityTopics(Map<String, Object> properties) throws Exception {
+        TopicPartition seededPartition = new TopicPartition(COPY.topic(), 1);
         waitUntil(() -> assertThat(RemoteClusterUtils.translateOffsets(
                         properties, "north", "current-at-north", Duration.ofSeconds(10)))
-                .isEqualTo(Map.of(COPY, new OffsetAndMetadata(getLastRecord().offset(), "état"))));
+                .containsOnlyKeys(COPY, seededPartition)
+                .containsEntry(COPY, new OffsetAndMetadata(getLastRecord().offset(), "état")));
         waitUntil(() ->
                 assertThat(RemoteClusterUtils.upstreamClusters(properties)).containsExactly("north"));
         try (KafkaConsumer<byte[], byte[]> consumer =
