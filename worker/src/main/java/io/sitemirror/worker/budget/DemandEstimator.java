@@ -63,11 +63,17 @@ final class DemandEstimator {
             addArrivals(usedBytes + usage.backlogBytes() - previousUsage.backlogBytes(), seconds);
         }
 
-        saturatedSeconds = unusedBytes <= usedBytes * MAX_UNUSED_FRACTION ? saturatedSeconds + seconds : 0;
-        if (usage.backlogBytes() <= MIN_BACKLOG_SECONDS * usedRate) {
+        // An unused part reduces the saturated time in proportion, so that a late timer does not reset it.
+        double unusedFraction = (double) unusedBytes / Math.max(1, usedBytes + unusedBytes);
+        saturatedSeconds = Math.max(
+                0,
+                Math.min(
+                        LIMIT_REMOVAL_SECONDS,
+                        saturatedSeconds + seconds * (1 - unusedFraction / MAX_UNUSED_FRACTION)));
+        if (usage.backlogBytes() <= MIN_BACKLOG_SECONDS * Math.max(usedRate, totalRate / 20.0)) {
             unlimitedSampleCount = RAMP_UP_SAMPLE_COUNT;
         } else if (saturatedSeconds >= (unlimitedSampleCount > 0 ? MIN_SATURATION_SECONDS : LIMIT_REMOVAL_SECONDS)) {
-            unlimitedSampleCount = INTERRUPTION_SAMPLE_COUNT;
+            unlimitedSampleCount = Math.max(unlimitedSampleCount - 1, INTERRUPTION_SAMPLE_COUNT);
         } else if (unlimitedSampleCount > 0) {
             unlimitedSampleCount--;
         }

@@ -11,6 +11,8 @@ import java.util.Deque;
 final class Lease {
     private static final long NEVER = Long.MIN_VALUE;
     private static final int MAX_UNACKNOWLEDGED_GRANTS = 256;
+    private static final double WEIGHT_AVERAGING_NANOS = 5e9;
+    private static final double MAX_WEIGHT_RATIO = 20;
 
     /** The grants that the holder may still apply, in descending order of rate. */
     private final Deque<LeaseGrant> unacknowledgedGrants = new ArrayDeque<>();
@@ -21,6 +23,7 @@ final class Lease {
     private long lastGrantNanos = NEVER;
     private long evictionNanos = NEVER;
     private long grantedRate;
+    private double backlogWeight;
 
     /** The highest generation of the holder's site that the leader had seen when the holder was last a member. */
     private int memberGeneration = Integer.MAX_VALUE;
@@ -35,6 +38,7 @@ final class Lease {
     void onRequest(Connection newConnection, LeaseRequest newRequest, long nowNanos) {
         if (newRequest.getRequestTimeNanos() >= request.getRequestTimeNanos()) {
             connection = newConnection;
+            updateBacklogWeight((double) newRequest.getBacklogBytes(), nowNanos - requestNanos);
             request = newRequest;
             requestNanos = nowNanos;
             unacknowledgedGrants.removeIf(grant -> grant.getGrantTimeNanos() <= getAcknowledgedNanos());
@@ -90,6 +94,11 @@ final class Lease {
         return new Demand(request.getSteadyRate(), request.getBacklogBytes(), request.getMaxRate());
     }
 
+    /** Returns the average backlog. The reports are noisy estimates, and each change of a share idles it for a round trip. */
+    double getBacklogWeight() {
+        return backlogWeight;
+    }
+
     int getSiteGeneration() {
         return request.getSiteGeneration();
     }
@@ -137,6 +146,12 @@ final class Lease {
     /** Sends a grant without effect, for the holder to acknowledge. */
     void sendProbe(long nowNanos) {
         renewRate(requestNanos, nowNanos);
+    }
+
+    private void updateBacklogWeight(double backlogBytes, long elapsedNanos) {
+        double average =
+                backlogWeight + (backlogBytes - backlogWeight) * Math.min(1, elapsedNanos / WEIGHT_AVERAGING_NANOS);
+        backlogWeight = backlogBytes > 2 * average ? backlogBytes : Math.min(average, MAX_WEIGHT_RATIO * backlogBytes);
     }
 
     private LeaseGrant.Builder createGrant(long authorityEndNanos, long nowNanos) {

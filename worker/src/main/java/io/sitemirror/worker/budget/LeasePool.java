@@ -157,7 +157,8 @@ final class LeasePool {
         }
         long[] shares = ShareAllocator.allocateShares(
                 Math.max(0, allocatableRate),
-                responsiveLeases.stream().map(Lease::getDemand).toList());
+                responsiveLeases.stream().map(Lease::getDemand).toList(),
+                responsiveLeases.stream().mapToDouble(Lease::getBacklogWeight).toArray());
         if (nowNanos - returnNanos < RETURN_NANOS) {
             Arrays.fill(shares, totalRate / Math.max(workerCount, leases.size()));
         }

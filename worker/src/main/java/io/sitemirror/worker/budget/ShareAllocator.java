@@ -25,7 +25,7 @@ final class ShareAllocator {
     private ShareAllocator() {}
 
     /** Returns one share per demand. Their sum is at most {@code totalRate}. */
-    static long[] allocateShares(long totalRate, List<Demand> demands) {
+    static long[] allocateShares(long totalRate, List<Demand> demands, double[] backlogWeights) {
         int count = demands.size();
         double[] equalWeights = mapDemands(demands, demand -> 1);
         double[] steadyRates = new double[count];
@@ -39,11 +39,7 @@ final class ShareAllocator {
         double[] drainRates = new double[count];
         double remainder = totalRate - steadyTotal;
         raiseRates(drainRates, equalWeights, getDrainRates(demands, Demand.DRAIN_SECONDS), remainder / 2);
-        raiseRates(
-                drainRates,
-                mapDemands(demands, demand -> (double) demand.backlogBytes()),
-                getDrainRates(demands, MIN_DRAIN_SECONDS),
-                remainder);
+        raiseRates(drainRates, backlogWeights, getDrainRates(demands, MIN_DRAIN_SECONDS), remainder);
 
         // A worker that pauses often uses only a part of any share, so its limit must not lower it while rate is free.
         List<Demand> relaxedDemands = demands.stream()
