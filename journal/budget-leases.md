@@ -24,7 +24,7 @@ first design had the owner's workers grant rates for what they receive, which ne
 `BudgetSimulationTest` found no second above the budget in 1,000 seeds. It finds one when leases never expire, and when
 coordinators confirm stale assignments.
 
-## Estimating demand
+## Estimating demand from saturation (replaced; last in 662f3be^)
 
 The transport queues only 20 ms, so it cannot see a backlog, only that its bucket is empty. A steady worker on a tight share
 looks the same. The table gives the simulated use of the budget with one backlog among six senders, whose other five carry
@@ -43,10 +43,55 @@ bursty steady traffic (a steady total of 15% or 60% of the budget; 90 ms; mean o
 Wrong guesses: that a few percent of headroom are free (growth compounds and overshoots), and that sending every small
 increase at once would help (it fixed no failing seed and broke a ramp-up test).
 
-## What remains
+That estimator failed two checks, which were then wrongly relaxed: 95% over 3 s with steady loads, and 10 ms of pacing delay
+at 60% load. Both are restored.
 
-- A finished backlog's share is idle for about 0.35 s. The fault simulation first demanded 95% in a 3 s window with steady
-  loads, and 155 of 1,000 seeds missed that (worst 86%); the one inspected had several such handovers. It now ends with
-  backlogs only and measures 6 s. `LinkBudgetsTest` bounds handovers and steady loads.
-- A steady worker whose load rises during another's backlog needs up to 5 s. Faster growth costs the figures above.
-  If senders reported their unsent bytes, both guesses could go.
+## Reported backlogs
+
+The source now estimates its unsent bytes from log end offsets, and demand is the arrival rate plus the backlog per 0.6 s.
+
+| Simulation | Saturation | Reported backlog |
+|---|---|---|
+| Seeds of 1,000 below 95% over 3 s | 155 (worst 86%) | 0; of 6,000, one (seed 4445, 94.98%) |
+| Use at 15% and 60% steady load (worst 3 s) | 96.9 (94), 93.1 (89) | 97.4 (97.2), 96.6 (96.2); 5 seeds |
+| A steady load rises during a backlog | Up to 5 s to get its share | Longest wait 0.36 s for 10% to 30% |
+
+| Longest pacing delay at 60% load | Range |
+|---|---|
+| New estimator alone (16 seeds) | 8.6–16.0 ms |
+| Reserve kept for bytes that would wait over 6 ms (16 seeds) | 7.7–14.2 ms |
+| Instead, an overdraft of 10 ms of recently unused rate (40 seeds) | 0–8.1 ms |
+
+Wrong guess: that noisy shares caused that delay. It was runs of large bursts. The overdraft delays each decrease by 10 ms.
+
+The real product gained far less than the simulation, whose backlogs are exact. Packet level, 90 ms, limit 6.4 s, on a machine
+with a load average of 45 to 225, so differences below about a second mean nothing:
+
+| Build | Recovery | Ramp | Use |
+|---|---|---|---|
+| Saturation estimator | 9.2, 9.5 s | 0.9–1.3 s | 91–94% |
+| Reported backlogs (662f3be) | 12.1 s (link done at 9.1 s) | 1.1–1.2 s | 89–90% |
+| Plus stripes, pauses, earlier sessions (4544bae) | 9.9, 9.1 s | 0.8–1.2 s | 92–94% |
+| Plus overdraft (52679c5) | 8.8 s | 0.8–1.0 s | 91–94% |
+| Plus backlog weights averaged over 5 s | 9.0, 9.1 s | 0.9–1.1 s | 90–95% |
+
+Traces showed almost no unused leases and few second charges, but shares that summed to about 91%: a moved share idles for a
+round trip, and noisy estimates kept moving them. A bug added to it, because a worker without a lease counted as saturated and
+lost its ramp-up time. Its fix is not measured, here or in docs/links.md, whose rows come from the last three builds.
+
+Three runs that overlapped at a load average of 158 recovered in 10.1, 14.5 and (through the proxy) 16.8 s. Two of them
+violated P5 for groups' first positions around the end of the warm-up (11.2 and 14.1 s). The cause was not isolated.
+
+## Leaders without a coordinator
+
+- **A dark site during a broker failover.** No two quorums both tolerate a dark peer and intersect, so either the old leader or
+  a newly started one must wait. Each now takes half for 20 s, instead of one taking only the reserve.
+- **Evicted workers as witnesses.** Seed 3225 reached 119% of the budget: an evicted leader kept its authority through evicted
+  peers, while their replacements followed its successor. A peer's acknowledgement now needs its own coordinator's confirmation.
+- **One test was wrong.** It required the full rate with all three coordinators down. Workers cannot distinguish that from
+  having all been replaced, and the replacements cannot distinguish it from a cold start, so that test and a fast cold start
+  together contradict P6. It is replaced by the same 97% with any one coordinator down, and by a test of that replacement.
+- **Restarted generations.** A leader with a stale, higher generation took a new worker for an evicted one. An eviction now
+  needs a generation above all that the leader had seen while the worker was a member. A term also ends at a new generation
+  after 6 s without a proof.
+- **A freeze of 7 s** followed each leader change while a site was dark. A successor now redivides the valid rates that it knows.
