@@ -2,7 +2,6 @@ package io.sitemirror.worker.budget;
 
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
-import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.link.pacing.LinkPacers;
@@ -13,6 +12,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedNetwork;
 import io.sitemirror.worker.testing.SimulatedProcess;
+import io.sitemirror.worker.testing.StaticMembership;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.WireRecorder;
 import java.time.Duration;
@@ -84,7 +84,10 @@ final class SimulatedLink {
         }
 
         Worker startWorker() {
-            Worker worker = new Worker(this);
+            Worker worker = new Worker(
+                    this,
+                    Duration.ofMillis(random.nextInt()),
+                    new WorkerInfo(new HostPort("worker", workers.size()), random.nextLong()));
             workers.add(worker);
             addMember(worker);
             return worker;
@@ -119,20 +122,20 @@ final class SimulatedLink {
     }
 
     /** A worker, whose view of the assignments lags and may skip generations. */
-    final class Worker implements Membership {
-        final SimulatedProcess process = new SimulatedProcess(simulation, Duration.ofMillis(random.nextInt()));
+    final class Worker extends StaticMembership {
         final ProblemRegistry problems = new ProblemRegistry();
+        final SimulatedProcess process;
         final Site site;
         final Pacer pacer;
         final SimulatedLoad data;
         final SimulatedLoad control;
         boolean coordinatorUnreachable;
         boolean directoryUnreachable;
-        private final WorkerInfo self = new WorkerInfo(new HostPort("worker", workers.size()), random.nextLong());
-        private final ObservableValue<Map<String, SiteAssignment>> assignments = new ObservableValue<>(Map.of());
 
-        Worker(Site site) {
+        Worker(Site site, Duration clockOffset, WorkerInfo self) {
+            super(site.name, self);
             this.site = site;
+            process = new SimulatedProcess(simulation, clockOffset);
             LinkPacers pacers = new LinkPacers(site.name, process);
             config.subscribe(process, newConfig -> pacers.setLinks(newConfig.links()));
             pacer = pacers.getPacer(LINK_NAME);
@@ -144,19 +147,9 @@ final class SimulatedLink {
         }
 
         @Override
-        public WorkerInfo getSelf() {
-            return self;
-        }
-
-        @Override
-        public ObservableValue<Map<String, SiteAssignment>> getAssignments() {
-            return assignments;
-        }
-
-        @Override
         public void confirmAssignment(Executor executor, Consumer<SiteAssignment> callback) {
             process.schedule(Duration.ofMillis(1 + random.nextInt(40)), () -> {
-                SiteAssignment local = assignments.get().get(site.name);
+                SiteAssignment local = getAssignments().get().get(site.name);
                 if (local != null
                         && (confirmsStaleAssignments || (canReachCoordinator() && local.equals(site.assignment)))) {
                     process.schedule(
@@ -173,15 +166,15 @@ final class SimulatedLink {
         }
 
         private void refreshAssignments() {
-            Map<String, SiteAssignment> view = new TreeMap<>(assignments.get());
+            Map<String, SiteAssignment> view = new TreeMap<>(getAssignments().get());
             for (Site source : sites) {
                 if (source.assignment != null
                         && (source.equals(site) ? canReachCoordinator() : !directoryUnreachable)) {
                     view.put(source.name, source.assignment);
                 }
             }
-            if (!view.equals(assignments.get())) {
-                assignments.set(view);
+            if (!view.equals(getAssignments().get())) {
+                getAssignments().set(view);
             }
         }
     }

@@ -3,18 +3,15 @@ package io.sitemirror.worker.offsetsync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.sitemirror.worker.kafka.fetch.LogCursor;
-import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.Seeds;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -35,27 +32,9 @@ class TranslationSimulationTest {
     }
 
     /** Reports the log end as the end of every leader epoch. */
-    private record EpochIgnoringReader(LogReader delegate) implements LogReader {
-        @Override
-        public LogCursor openCursor(
-                TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
-            return delegate.openCursor(partition, position, isolation, listener);
-        }
-
-        @Override
-        public Cancellable listOffset(
-                TopicPartition partition,
-                long timestampMs,
-                IsolationLevel isolation,
-                Consumer<Long> onResult,
-                Consumer<KafkaException> onError) {
-            return delegate.listOffset(partition, timestampMs, isolation, onResult, onError);
-        }
-
-        @Override
-        public Cancellable findProducerEpochs(
-                TopicPartition partition, Consumer<Map<Long, Integer>> onResult, Consumer<KafkaException> onError) {
-            return delegate.findProducerEpochs(partition, onResult, onError);
+    private static final class EpochIgnoringReader extends ForwardingLogReader {
+        EpochIgnoringReader(LogReader delegate) {
+            super(delegate);
         }
 
         @Override

@@ -1,41 +1,28 @@
 package io.sitemirror.worker.sink;
 
 import io.sitemirror.worker.config.HostPort;
-import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
-import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.testing.StaticMembership;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** One worker's view of an assignment that a test controls. The view is stale until {@link #refreshView}. */
-final class ManualMembership implements Membership {
+final class ManualMembership extends StaticMembership {
     static final String SITE = "harbor";
 
-    private final ObservableValue<Map<String, SiteAssignment>> view = new ObservableValue<>(Map.of());
-    private final WorkerInfo self;
     private final List<WorkerInfo> owners;
 
     /** Creates a view of {@code owners}, the mutable list of the owner of each shard. */
     ManualMembership(int incarnation, List<WorkerInfo> owners) {
+        super(SITE, new WorkerInfo(new HostPort("127.0.0.1", 1), incarnation));
         this.owners = owners;
-        self = new WorkerInfo(new HostPort("127.0.0.1", 1), incarnation);
     }
 
     void refreshView() {
-        view.set(Map.of(SITE, createAssignment()));
-    }
-
-    @Override
-    public WorkerInfo getSelf() {
-        return self;
-    }
-
-    @Override
-    public ObservableValue<Map<String, SiteAssignment>> getAssignments() {
-        return view;
+        getAssignments().set(Map.of(SITE, createAssignment()));
     }
 
     @Override
@@ -44,6 +31,7 @@ final class ManualMembership implements Membership {
     }
 
     private SiteAssignment createAssignment() {
+        WorkerInfo self = getSelf();
         return new SiteAssignment(
                 SITE, 1, List.of(self), self, List.of(), Map.of(InMemoryOrigin.SITE, List.copyOf(owners)), List.of());
     }

@@ -12,29 +12,19 @@ import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
-import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
-import org.apache.kafka.common.errors.KafkaStorageException;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-class SinkTaskTest {
-    private final SinkFixture fixture = new SinkFixture(new Random(1), 2, 1);
-    private final InMemoryOrigin origin = fixture.origin;
-
+class SinkTaskTest extends SinkScenario {
     @Test
     void mergesBlocksAndRecordsTheirOffsets() {
         fixture.publishCatalog(2, 100_000);
@@ -226,86 +216,6 @@ class SinkTaskTest {
         assertOnlyProblem(PartitionProblems.DUPLICATE_RECORDS, "offset " + offset);
     }
 
-    @Test
-    void blocksOnlyPartitionWithOversizeRecord() {
-        Worker worker = fixture.startOwner();
-        copyRecords(2);
-        origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), 2_000);
-
-        assertOnlyFirstPartitionBlocked("origin offset 2", "max.message.bytes of 1000");
-        assertThat(worker.task().getStatus()).singleElement().satisfies(flow -> {
-            assertThat(flow.blockedPartitionCount()).isEqualTo(1);
-            assertThat(flow.copiedRecords()).isEqualTo(7);
-            assertThat(flow.copiedBytes()).isEqualTo(70);
-            assertThat(flow.backlogRecords()).isEqualTo(5);
-            assertThat(flow.lagMs()).isEqualTo(8_000);
-            assertThat(flow.retentionMarginMs()).isEqualTo(52_000);
-        });
-
-        fixture.publishCatalog(2, 3_000);
-        assertResumes();
-    }
-
-    @Test
-    void blocksOnlyPartitionWithoutPermission() {
-        fixture.startOwner();
-        fixture.getLog(0).setAppendError(new TopicAuthorizationException("Denied."));
-
-        assertOnlyFirstPartitionBlocked("TopicAuthorizationException");
-
-        fixture.getLog(0).setAppendError(null);
-        assertResumes();
-    }
-
-    @Test
-    void blocksOnlyBackfillingPartitionWhoseOutcomesAreUnknown() {
-        fixture.startOwner();
-        fixture.getLog(0).setAppendError(new KafkaStorageException("The disk is full."));
-        origin.appendRecord(0, -1, 10);
-
-        assertOnlyFirstPartitionBlocked("origin offset 0", "The disk is full.");
-
-        fixture.getLog(0).setAppendError(null);
-        assertResumes();
-    }
-
-    @Test
-    void returnsCreditOfStalledPartition() {
-        fixture.publishCatalog(2, 10_000_000);
-        fixture.startOwner();
-        fixture.getLog(0).setAppendError(new KafkaStorageException("The disk is full."));
-        IntStream.range(0, 3)
-                .forEach(index -> origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), 6_000_000));
-        fixture.advanceMillis(100);
-        fixture.getLog(0).setHealth(Health.LEADERLESS);
-
-        assertOnlyFirstPartitionBlocked("no leader");
-        assertThat(origin.getOutstandingCredit()).isZero();
-
-        fixture.getLog(0).setAppendError(null);
-        fixture.getLog(0).setHealth(Health.WRITABLE);
-        assertResumes();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void blocksOnForeignRecordUntilDeletedOrAccepted(boolean deleted) {
-        fixture.startOwner();
-        copyRecords(2);
-        long offset = fixture.getLog(0).appendRecords(List.of(new LogRecord(0, 1, null, null, new Header[0])));
-        copyRecords(1);
-
-        assertOnlyFirstPartitionBlocked("Another application", "offset " + offset);
-
-        if (deleted) {
-            fixture.getLog(0).deleteRecordsBefore(offset + 1);
-        } else {
-            setRule("paused: true");
-            setRule("paused: false");
-        }
-        assertResumes();
-    }
-
     private ProduceBatch takeOverFromZombie() {
         Worker zombie = fixture.startOwner();
         copyRecords(1);
@@ -319,42 +229,9 @@ class SinkTaskTest {
         return builder.build();
     }
 
-    private void copyRecords(int countPerPartition) {
-        fixture.appendToAllPartitions(countPerPartition);
-        fixture.advanceMillis(3_000);
-        fixture.assertCopiesComplete();
-    }
-
-    private void setRule(String setting) {
-        fixture.config.set(TestConfigs.createThreeSites("topics: {rules: [{pattern: orders, " + setting + "}]}"));
-        fixture.advanceMillis(1);
-    }
-
     private List<LogBatch> getDataBatches() {
         return fixture.getLog(0).getBatches(0, 100).stream()
                 .filter(batch -> !batch.isMarker())
                 .toList();
-    }
-
-    private void assertOnlyFirstPartitionBlocked(String... expectedCause) {
-        fixture.appendToAllPartitions(3);
-        fixture.advanceMillis(8_000);
-        fixture.assertCopyComplete(1);
-        assertThat(fixture.getCopiedHeaders(0))
-                .hasSizeLessThan(origin.getRecords(0).size());
-        assertOnlyProblem(PartitionProblems.BLOCKED, expectedCause);
-    }
-
-    private void assertOnlyProblem(String kind, String... expectedCause) {
-        assertThat(fixture.problems.getProblems()).singleElement().satisfies(problem -> {
-            assertThat(problem.kind()).isEqualTo(kind);
-            assertThat(problem.subject()).isEqualTo("north.orders-0");
-            assertThat(problem.cause()).contains(expectedCause);
-        });
-    }
-
-    private void assertResumes() {
-        copyRecords(1);
-        assertThat(fixture.problems.getProblems()).isEmpty();
     }
 }

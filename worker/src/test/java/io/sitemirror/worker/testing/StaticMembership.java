@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A membership whose assignments the test sets through {@code getAssignments().set(...)}. */
-public final class StaticMembership implements Membership {
+public class StaticMembership implements Membership {
     private final ObservableValue<Map<String, SiteAssignment>> assignments = new ObservableValue<>(Map.of());
     private final String site;
     private final WorkerInfo self;

@@ -1,0 +1,105 @@
+package io.sitemirror.worker.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.Test;
+
+/** Takeovers, and state that brokers lost or that another producer wrote. */
+class PositionRecoveryTest extends PositionScenario {
+    @Test
+    void exportsCommitsThatNoWorkerSawBeforeATakeover() {
+        north.killWorkers();
+        north.commitPosition(GROUP, ORIGIN, 5);
+        mesh.restoreAll();
+        mesh.advanceSeconds(6);
+
+        assertPositions(5, 5, 5);
+    }
+
+    @Test
+    void openTransactionSurvivesATakeoverAndDelaysNoOtherGroup() {
+        Consumer<Boolean> endTransaction =
+                north.coordinator.commitInTransaction("other", north.getPartition(ORIGIN), new OffsetAndMetadata(40));
+        Consumer<Boolean> endOvertakenTransaction =
+                north.coordinator.commitInTransaction(GROUP, north.getPartition(ORIGIN), new OffsetAndMetadata(900));
+        commitAndWait(north, 110);
+        assertPositions(110, 110, 110);
+        assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(-1);
+
+        north.killWorkers();
+        endTransaction.accept(true);
+        endOvertakenTransaction.accept(true);
+        mesh.restoreAll();
+        mesh.advanceSeconds(6);
+
+        assertPositions(110, 110, 110);
+        assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(40);
+    }
+
+    @Test
+    void rewritesATranslationThatTheTargetLostInAPowerFailure() {
+        long durableEndOffset =
+                east.coordinator.getLog(GroupRecord.TOPIC, GROUP).getEndOffset();
+        commitAndWait(north, 10);
+        east.killWorkers();
+        east.coordinator.truncateLog(GROUP, durableEndOffset);
+        assertPositions(10, 100, 10);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(6);
+
+        assertPositions(10, 10, 10);
+    }
+
+    @Test
+    void rebuildsStateThatWasLostWhileTheWorkerRan() {
+        mesh.isolateSite(north);
+        north.commitPosition("billing-1", ORIGIN, 40);
+        mesh.advanceSeconds(2);
+        north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(0);
+        commitAndWait(north, 110);
+        north.killWorkers();
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+
+        assertPositions(110, 110, 110);
+        assertThat(east.fetchPosition("billing-1", ORIGIN)).isEqualTo(40);
+    }
+
+    @Test
+    void resumesAfterTheTransactionCoordinatorLostProducerEpochs() {
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            east.killWorkers();
+            mesh.restoreAll();
+            mesh.advanceSeconds(4);
+        }
+        east.killWorkers();
+        east.cluster.getCoordinator().loseEpochs(2);
+        mesh.restoreAll();
+        mesh.advanceSeconds(4);
+        commitAndWait(north, 110);
+
+        assertPositions(110, 110, 110);
+    }
+
+    @Test
+    void ignoresForeignRecordsInTheStateTopic() {
+        north.coordinator
+                .getLog(ShardId.STATE_TOPIC, GROUP)
+                .appendRecords(
+                        List.of(new LogRecord(0, 0, ByteBuffer.allocate(3), ByteBuffer.allocate(3), new Header[0])));
+        north.killWorkers();
+        mesh.restoreAll();
+        mesh.advanceSeconds(6);
+        commitAndWait(north, 110);
+
+        assertPositions(110, 110, 110);
+    }
+}
