@@ -33,6 +33,7 @@ It excludes generations without a common ancestor, or an offset synced by Mirror
 - **A conflict after one disregarded translation.** A failback that starts with a rewind has the same log.
 - **Seed every topic with a commit.** The `bixby` groups read 10 random partitions of 30-partition topics, so 200,000
   positions would become about 6 million. Seeding from one eighth of a topic bounds the factor to 8.
+  It measured 3.7, which was still too much, so the threshold is now one half ([position-speed.md](position-speed.md)).
 
 ## What cannot be distinguished
 

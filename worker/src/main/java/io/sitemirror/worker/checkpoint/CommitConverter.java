@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns local commits into checkpoints in origin coordinates, and seeds partitions that have no commit. */
 final class CommitConverter {
-    /** A group with commits in a smaller share of a topic is taken to read only those. This bounds the seeds' cost. */
-    private static final int MAX_PARTITIONS_PER_COMMIT = 8;
+    /**
+     * A group that lacks commits in more partitions of a topic than this, and in more than half of them, is taken to read
+     * only a part of the topic. A seed costs as much as a position; see journal/position-speed.md.
+     */
+    private static final int MIN_SEED_LIMIT = 8;
 
     private final ShardState state;
     private final OffsetTranslator offsets;
@@ -68,7 +71,7 @@ final class CommitConverter {
                 .collect(Collectors.groupingBy(position -> position.partition.topic(), Collectors.counting()));
         commitCounts.forEach((name, commitCount) -> {
             MirrorScope.Topic topic = state.getScope().topics().get(name);
-            if (topic != null && commitCount * MAX_PARTITIONS_PER_COMMIT >= topic.partitionCount()) {
+            if (topic != null && topic.partitionCount() - commitCount <= Math.max(commitCount, MIN_SEED_LIMIT)) {
                 seedTopic(group, name, false);
             }
         });
