@@ -70,6 +70,8 @@ final class SteadyBenchmark extends Benchmark {
         Measurement producing = Measurement.measureFor(experiment, LOAD_PERIOD);
         experiment.getWorkload().setReadersPaused(false);
         cutSites.forEach(faults::healSite);
+        // Lag is unknown until the readers have resumed.
+        experiment.runFor(TRANSITION);
         experiment.waitUntilCopiesAreCurrent();
         experiment.getWorkload().setCommitsPaused(false);
 
