@@ -18,6 +18,16 @@ final class CompressionPolicy {
     /** Strong compression starts with this much spare time and ends with none, because each change resets zstd. */
     private static final long MAX_SPARE_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** Strong compression takes five times the CPU, and is suspended after a sample that it shrank by less than this. */
+    private static final double MIN_STRONG_GAIN = 0.06;
+
+    private static final long STRONG_SAMPLE_BYTES = 4 << 20;
+    private static final long STRONG_SUSPENSION_BYTES = 32 * STRONG_SAMPLE_BYTES;
+
+    /** Smaller payloads compress worse at any level, so they are not compared. */
+    private static final int MIN_COMPARABLE_SIZE = 64 << 10;
+
+    private static final int SMOOTHING_SAMPLE_COUNT = 16;
     private static final double INCOMPRESSIBLE_SIZE_RATIO = 0.98;
     private static final double RAW_PAYLOAD_FRACTION = 0.9;
     private static final double LINK_LIMITED_RAW_PAYLOAD_FRACTION = 0.99;
@@ -37,6 +47,10 @@ final class CompressionPolicy {
     private Compression payloadCompression = Compression.FAST;
     private boolean linkLimited;
     private long spareNanos;
+    private double fastSizeRatio = Double.NaN;
+    private long strongPayloadBytes;
+    private long strongEncodedBytes;
+    private long strongSuspendedBytes;
 
     /** Records that the sender had output that the link did not accept. */
     void addBlockedTime(long nanos) {
@@ -51,6 +65,7 @@ final class CompressionPolicy {
 
     /** Evaluates the previous payload, whose frames have all been encoded. */
     void beginPayload() {
+        compareLevels();
         for (TopicState topic : payloadTopics) {
             if (payloadCompression == Compression.NONE) {
                 topic.rawAllowanceBytes -= topic.payloadBytes;
@@ -89,7 +104,7 @@ final class CompressionPolicy {
         } else if (incompressibleBytes > RAW_PAYLOAD_FRACTION * payloadBytes) {
             payloadCompression = Compression.FAST;
         } else {
-            payloadCompression = linkLimited ? Compression.STRONG : Compression.FAST;
+            payloadCompression = linkLimited && strongSuspendedBytes == 0 ? Compression.STRONG : Compression.FAST;
         }
     }
 
@@ -99,5 +114,30 @@ final class CompressionPolicy {
 
     void addEncodedBytes(int size) {
         encodedBytes += size;
+    }
+
+    private void compareLevels() {
+        strongSuspendedBytes = Math.max(0, strongSuspendedBytes - payloadBytes);
+        if (payloadBytes < MIN_COMPARABLE_SIZE) {
+            return;
+        }
+        if (payloadCompression == Compression.FAST) {
+            double ratio = (double) encodedBytes / payloadBytes;
+            fastSizeRatio = Double.isNaN(fastSizeRatio)
+                    ? ratio
+                    : fastSizeRatio + (ratio - fastSizeRatio) / SMOOTHING_SAMPLE_COUNT;
+        } else if (payloadCompression == Compression.STRONG) {
+            strongPayloadBytes += payloadBytes;
+            strongEncodedBytes += encodedBytes;
+        }
+        if (strongPayloadBytes >= STRONG_SAMPLE_BYTES) {
+            if (Double.isNaN(fastSizeRatio)) {
+                strongSuspendedBytes = STRONG_SAMPLE_BYTES;
+            } else if (strongEncodedBytes > (1 - MIN_STRONG_GAIN) * fastSizeRatio * strongPayloadBytes) {
+                strongSuspendedBytes = STRONG_SUSPENSION_BYTES;
+            }
+            strongPayloadBytes = 0;
+            strongEncodedBytes = 0;
+        }
     }
 }

@@ -55,6 +55,23 @@ class CompressionPolicyTest {
         assertThat(policy.getPayloadCompression()).isEqualTo(Compression.FAST);
     }
 
+    @Test
+    void keepsStrongCompressionOnlyIfItGainsEnough() {
+        assertThat(countStrongPayloads(0.80)).isGreaterThan(9_500);
+        assertThat(countStrongPayloads(0.97)).isBetween(100, 500);
+    }
+
+    private int countStrongPayloads(double strongSizeRatio) {
+        policy.addBlockedTime(ONE_SECOND_NANOS);
+        int strongCount = 0;
+        for (int index = 0; index < 10_000; index++) {
+            boolean strong = sendPayload(0, "orders") == Compression.STRONG;
+            policy.addEncodedBytes((int) (SIZE / 4.0 * (strong ? strongSizeRatio : 1)));
+            strongCount += strong ? 1 : 0;
+        }
+        return strongCount;
+    }
+
     private Compression sendPayload(int encodedSize, String... topics) {
         policy.beginPayload();
         Stream.of(topics).forEach(topic -> policy.addBlock(topic, SIZE));
