@@ -38,7 +38,7 @@ final class FaultContext {
     }
 
     List<String> getOtherSites() {
-        return Testbed.SITES.stream().filter(other -> !other.equals(site)).toList();
+        return Testbed.getOtherSites(site);
     }
 
     void printStep(String step) {

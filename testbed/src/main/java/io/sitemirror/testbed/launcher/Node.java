@@ -32,7 +32,7 @@ record Node(Role role, String site, int index) {
     }
 
     List<String> getRemoteSites() {
-        return Testbed.SITES.stream().filter(other -> !other.equals(site)).toList();
+        return Testbed.getOtherSites(site);
     }
 
     @Override

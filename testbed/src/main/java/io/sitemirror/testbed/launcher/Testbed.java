@@ -32,7 +32,9 @@ public interface Testbed extends AutoCloseable {
                 new TestbedDirectory(directory.toAbsolutePath().normalize()));
     }
 
-    /** Throws unless {@code site} is one of {@link #SITES}. */
+    static List<String> getOtherSites(String site) { return SITES.stream().filter(other -> !other.equals(site)).toList(); }
+
+/** Throws unless {@code site} is one of {@link #SITES}. */
     static void requireSite(String site) {
         if (!SITES.contains(site)) {
             throw new IllegalArgumentException("site must be one of " + SITES + ", but is '" + site + "'");

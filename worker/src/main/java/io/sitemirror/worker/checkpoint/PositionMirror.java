@@ -143,8 +143,7 @@ final class PositionMirror {
             }
         });
         sources.keySet().retainAll(currentConfig.sites().keySet());
-        currentConfig.sites().keySet().stream()
-                .filter(name -> !name.equals(site))
+        currentConfig.getOtherSites(site)
                 .forEach(name -> sources.computeIfAbsent(
                         name,
                         unused -> new Source(

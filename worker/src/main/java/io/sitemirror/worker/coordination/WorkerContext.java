@@ -18,8 +18,6 @@ record WorkerContext(
         ProblemRegistry problems) {
     /** Returns the other sites of the current configuration. */
     Set<String> getOtherSites() {
-        Set<String> sites = new TreeSet<>(config.get().sites().keySet());
-        sites.remove(site);
-        return sites;
+        return new TreeSet<>(config.get().getOtherSites(site));
     }
 }
