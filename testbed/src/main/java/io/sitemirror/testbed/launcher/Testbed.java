@@ -32,9 +32,11 @@ public interface Testbed extends AutoCloseable {
                 new TestbedDirectory(directory.toAbsolutePath().normalize()));
     }
 
-    static List<String> getOtherSites(String site) { return SITES.stream().filter(other -> !other.equals(site)).toList(); }
+    static List<String> getOtherSites(String site) {
+        return SITES.stream().filter(other -> !other.equals(site)).toList();
+    }
 
-/** Throws unless {@code site} is one of {@link #SITES}. */
+    /** Throws unless {@code site} is one of {@link #SITES}. */
     static void requireSite(String site) {
         if (!SITES.contains(site)) {
             throw new IllegalArgumentException("site must be one of " + SITES + ", but is '" + site + "'");

@@ -107,7 +107,7 @@ final class GroupInspector {
                 .setSite(scope.site())
                 .setGroup(group.name)
                 .setShareGroup(group.isShareGroup())
-                .setActive(group.positions.values().stream().anyMatch(shard.planner::isActive))
+                .setActive(group.positions.values().stream().anyMatch(shard.activity::isActive))
                 .setUnchangedMs(unexported ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - group.exportNanos));
     }
 

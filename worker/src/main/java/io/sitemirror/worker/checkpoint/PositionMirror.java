@@ -143,7 +143,8 @@ final class PositionMirror {
             }
         });
         sources.keySet().retainAll(currentConfig.sites().keySet());
-        currentConfig.getOtherSites(site)
+        currentConfig
+                .getOtherSites(site)
                 .forEach(name -> sources.computeIfAbsent(
                         name,
                         unused -> new Source(

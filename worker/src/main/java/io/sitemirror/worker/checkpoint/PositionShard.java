@@ -55,6 +55,7 @@ final class PositionShard {
     final ShardState state;
     final ShardSummary summary;
     final TranslationPlanner planner;
+    final ActivityDetector activity;
     final CheckpointInbox inbox;
     final ImportProgress importProgress = new ImportProgress();
 
@@ -90,7 +91,8 @@ final class PositionShard {
         session = new ShardSession(context, id, onFailure);
         state = new ShardState(scope, scheduler);
         summary = new ShardSummary(context.problems(), scheduler);
-        planner = new TranslationPlanner(state, summary, context.offsets(), scheduler);
+        activity = new ActivityDetector(scheduler);
+        planner = new TranslationPlanner(state, summary, context.offsets(), scheduler, activity);
         inbox = new CheckpointInbox(state, planner);
         converter = new CommitConverter(state, context.offsets());
         sweep = new ExpirySweep(state, scheduler, scheduler.getCurrentTimeMillis());
@@ -141,7 +143,7 @@ final class PositionShard {
                 .flatMap(positions -> positions)
                 .anyMatch(position -> position.translationState == TranslationState.ACTIVE
                         && position.openCommitCount == 0
-                        && !planner.hasMembers(position)
+                        && !activity.hasMembers(position)
                         && position.history.getTimeMs() < timeMs);
     }
 
@@ -268,7 +270,7 @@ final class PositionShard {
 
     private void beginTransactionIfNeeded() {
         long nowMs = scheduler.getCurrentTimeMillis();
-        planner.setMinMemberLeaderEpoch(
+        activity.setMinMemberLeaderEpoch(
                 Math.abs(nowMs - progress.getRestartTimeMs()) < RESTART_WINDOW_MS
                         ? progress.getRestartLeaderEpoch()
                         : -1);

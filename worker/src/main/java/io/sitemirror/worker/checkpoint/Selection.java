@@ -68,11 +68,11 @@ record Selection(List<Generation> winners, boolean independent) {
             int overrideCount = selection.isConflict() ? Generation.CONFLICT_OVERRIDE_COUNT : 0;
             return Generation.createAfter(generations, site, overrideCount, Generation.Kind.COMMIT, timeMs);
         }
-        boolean hasRival = false;
+        boolean hasConcurrentGeneration = false;
         int overrideCount = -1;
         for (Generation other : generations) {
             if (!other.site().equals(site) && !own.supersedes(other)) {
-                hasRival = true;
+                hasConcurrentGeneration = true;
                 if (other.kind() == Generation.Kind.COMMIT) {
                     overrideCount = Math.max(
                             overrideCount, Math.min(other.overrideCount() + 1, Generation.CONFLICT_OVERRIDE_COUNT));
@@ -81,7 +81,7 @@ record Selection(List<Generation> winners, boolean independent) {
         }
         // The sites in a conflict stop superseding each other, so that their commits remain offset deltas.
         boolean frozen = selection.independent && own.overrideCount() >= Generation.CONFLICT_OVERRIDE_COUNT;
-        if (!rewind && (frozen || !hasRival)) {
+        if (!rewind && (frozen || !hasConcurrentGeneration)) {
             return own;
         }
         return Generation.createAfter(

@@ -53,7 +53,7 @@ final class TranslationPlanner {
     private final ShardSummary summary;
     private final OffsetTranslator offsets;
     private final Scheduler clock;
-    private int minMemberLeaderEpoch = -1;
+    private final ActivityDetector activity;
     private @Nullable String darkSite;
     private long darkSinceNanos;
     private boolean darkSiteConfirmed;
@@ -61,16 +61,17 @@ final class TranslationPlanner {
     private long retryNanos = Long.MIN_VALUE;
     private long rejectionRetryNanos = Long.MIN_VALUE;
 
-    TranslationPlanner(ShardState state, ShardSummary summary, OffsetTranslator offsets, Scheduler clock) {
+    TranslationPlanner(
+            ShardState state,
+            ShardSummary summary,
+            OffsetTranslator offsets,
+            Scheduler clock,
+            ActivityDetector activity) {
         this.state = state;
         this.summary = summary;
         this.offsets = offsets;
         this.clock = clock;
-    }
-
-    /** Presumes that members are dead unless their group has a record with at least {@code leaderEpoch}. */
-    void setMinMemberLeaderEpoch(int leaderEpoch) {
-        minMemberLeaderEpoch = leaderEpoch;
+        this.activity = activity;
     }
 
     /** Sets the only site from which no checkpoints arrive. */
@@ -134,7 +135,7 @@ final class TranslationPlanner {
     /** Returns whether nothing has happened since {@code write} was planned that it must not overwrite. */
     boolean isStillValid(Write write) {
         return write.position().recordOffset == write.replacedRecordOffset()
-                && !isProtected(
+                && !activity.isProtected(
                         write.position(), write.checkpoint().generation().kind());
     }
 
@@ -161,22 +162,11 @@ final class TranslationPlanner {
         return deferredPositions;
     }
 
-    /** Returns whether the group reads the partition at this site. */
-    boolean isActive(PositionState position) {
-        long nowMs = clock.getCurrentTimeMillis();
-        return hasMembers(position)
-                || position.openCommitCount > 0
-                || position.history.hasRecentCommit(nowMs)
-                || (position.hasOwnCommit()
-                        && !isPresumedDead(position.group)
-                        && position.history.isPeriodicCommitExpected(nowMs));
-    }
-
     private @Nullable Write evaluatePosition(PositionState position) {
         Selection selection = position.selectGenerations();
         if ((selection.getKind() == Generation.Kind.RETIRED || repeatsDarkSitesCheckpoint(position, selection))
                 && position.committedOffset != PositionState.NO_OFFSET
-                && isActive(position)) {
+                && activity.isActive(position)) {
             state.adoptCommittedOffset(position);
             selection = position.selectGenerations();
         }
@@ -205,8 +195,8 @@ final class TranslationPlanner {
                     TranslationState.NO_PARTITION,
                     selection.winners().get(0).site(),
                     selection);
-        } else if (isProtected(position, kind)) {
-            if (!hasMembers(position)) {
+        } else if (activity.isProtected(position, kind)) {
+            if (!activity.hasMembers(position)) {
                 deferredPositions.add(position);
             }
             summary.setState(
@@ -330,22 +320,6 @@ final class TranslationPlanner {
             state.waitingPositions.addPosition(position);
         }
         return local == null ? null : new Write(position, checkpoint, local, position.recordOffset);
-    }
-
-    /** An active group still gets a position that it lacks, because a restart without one would skip records. */
-    private boolean isProtected(PositionState position, Generation.Kind kind) {
-        boolean fillsGap = position.committedOffset == PositionState.NO_OFFSET
-                && kind == Generation.Kind.COMMIT
-                && position.openCommitCount == 0;
-        return !fillsGap && isActive(position);
-    }
-
-    boolean hasMembers(PositionState position) {
-        return !isPresumedDead(position.group) && position.isSubscribed();
-    }
-
-    private boolean isPresumedDead(GroupState group) {
-        return group.leaderEpoch < minMemberLeaderEpoch;
     }
 
     private static TranslationState toState(LocalPosition local) {

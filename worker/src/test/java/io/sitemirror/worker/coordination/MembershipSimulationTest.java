@@ -35,11 +35,11 @@ class MembershipSimulationTest {
             run.advanceMillis(3_500);
             assertThat(north.coordinator.getGeneration()).isEqualTo(before.generation());
 
-            Worker victim = north.getWorker(run.random.nextInt(WORKER_COUNT));
-            long maxDelayMs = stopWorker(run, victim);
+            Worker stoppedWorker = north.getWorker(run.random.nextInt(WORKER_COUNT));
+            long maxDelayMs = stopWorker(run, stoppedWorker);
             assertThat(run.waitUntilConverged()).isLessThanOrEqualTo(Duration.ofMillis(maxDelayMs));
             assertThat(ShardAssignorTest.findPreviousOwnersOfMovedShards(before, north.getAssignment()))
-                    .containsOnly(victim.membership().getSelf());
+                    .containsOnly(stoppedWorker.membership().getSelf());
         });
     }
 

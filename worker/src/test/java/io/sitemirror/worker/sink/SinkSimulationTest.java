@@ -23,7 +23,7 @@ class SinkSimulationTest {
     }
 
     @Test
-    void detectsDuplicatesIfMarkersFenceNobody() {
+    void detectsDuplicatesIfMarkersFenceNoProducer() {
         AtomicLong nextSuffix = new AtomicLong();
         assertSimulationFails(transactionalId -> transactionalId + nextSuffix.incrementAndGet());
     }

@@ -56,7 +56,7 @@ class TopicCodecTest {
 
         DecoderFuzzer.fuzzDecoder(
                 update.build().toByteArray(),
-                input -> new ExportReceiver("north", TopicCodecTest::assertHarmless)
+                input -> new ExportReceiver("north", TopicCodecTest::assertValidExports)
                         .onMessage(Unpooled.wrappedBuffer(input)));
     }
 
@@ -67,7 +67,7 @@ class TopicCodecTest {
                 .containsOnly(new ResourcePattern(ResourceType.TOPIC, "north.", PatternType.PREFIXED));
     }
 
-    private static void assertHarmless(SiteExports exports) {
+    private static void assertValidExports(SiteExports exports) {
         for (OriginTopic topic : exports.topics().values()) {
             Map<String, String> configs = CopyConfigs.computeExpected(topic.configs(), Map.of());
             assertThat(configs).doesNotContainKey("min.insync.replicas");
