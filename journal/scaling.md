@@ -1,0 +1,60 @@
+# Scaling on separate machines
+
+## Problem
+
+On loopback a broker acknowledges in under a millisecond, has one replica and never disappears silently. Bixby has 40 brokers per
+site with replication factor 3. These runs looked for what breaks there. [performance.md](../docs/performance.md#separate-machines)
+has the machines and the final figures. Each configuration ran once, and several changes landed between runs, so no gain below is
+isolated.
+
+## 3 brokers per site: positions depended on commit latency
+
+With only 600 groups, the checkpoint age reached 39 s without any fault (`54d5564`). The 2-vCPU brokers were 50-90% busy, and a
+replicated write took 60-300 ms. Each group needs its own `TxnOffsetCommit`, and a broker handles one request per connection at a
+time, so 16 connections per broker limited the rate. A checkpoint also needed two transactions. `5f68a87` grows the pool with
+latency, up to 128 connections, and uses one transaction.
+
+## 40 brokers per site
+
+| Commit | Workers per site, heap | Fault | Link use in the backlog | Checkpoint age, undisturbed / in the backlog |
+|---|---|---|---|---|
+| `54d5564` | 3, 640 MiB | 60 s cut; a worker and a broker killed | 15-50%; recovery 130 s | 6-11 s / up to 63 s |
+| `04140a1` | 3, 4 GiB | 45 s cut | 20-65% | not settled / over 37 s and rising |
+| `319c980` | 6, 2 GiB | 30-minute cut | 85-92% in most 10 s intervals | 3-4 s / 4-5 s until the first kill |
+
+- With 640 MiB and one of three workers down, a worker spent 14 of 56 s in collection pauses of up to 446 ms. The sink holds its
+  80 MiB of credit as separate objects per record, and with replicated appends they live long enough to be promoted.
+- Wrong guess: that these pauses explained the idle link. With 4 GiB the pauses were rare and the link was still half idle, with
+  no TCP loss and no thread above 50%. Before the third run, shares began to follow reported backlogs, pauses stopped counting as
+  queueing delay, backlog fetches and appends got their own connections, and the workers doubled.
+- During a backlog, every clamped position was committed again in every transaction. `319c980` applies the intended rate limit.
+- Twice the workers did not halve their CPU: 1.4-1.8 cores each with three, 1.0-1.5 with six. Every worker fetches from and
+  produces to every broker, so the cost follows the request count, which is workers times brokers.
+
+Not resolved in that run:
+
+| Event | Checkpoint age | Evidence |
+|---|---|---|
+| 20,000 groups commit for the first time (`5f68a87`) | 21 s | No warning in any log |
+| All workers restart | 35 s | Records resumed after about 10 s |
+| The link returns to workers that started during the outage | 20-25 s | Records resumed after about 4 s |
+| A worker is killed or rejoins during the backlog | 11-22 s | Its eviction took under 1 s |
+| One broker is killed, and another's machine vanishes | 76 s | Shards waited for the 30 s request timeout of the silent broker |
+| North returns | 48 s | `/ready` followed 81 s after its brokers |
+
+After a broker's failure the sink also fenced several shards again, because a new leader "no longer has the acknowledged record".
+No record was lost or duplicated.
+
+## 1 to 16 workers
+
+Throughput doubled from one to two workers and stopped at about 150,000 records/s from four. Workers used 0.3-0.8 of their two
+cores, brokers at most 4.5 of 8, and disks were 5% busy. The likely limit is the machines' tunnelled network: one TCP
+connection carried 121 MB/s, and each broker also served the checker's two reads of every copy. This was not isolated.
+
+The series was meant to drain one backlog per step. The first step's live load already equalled the plateau, so the backlog never
+emptied, and the checker timed out with records outstanding. It had reported no gap, duplicate or reordering until then.
+
+## The test setup
+
+- Freshly started brokers on 2 vCPUs blocked writes for over 10 s at 1,500 records/s. A short warm-up load avoids that.
+- Three machines vanished during the 30-minute run: two brokers and one of six load shards. Sharding the checker saved the run.
