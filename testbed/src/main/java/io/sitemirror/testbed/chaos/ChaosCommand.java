@@ -55,7 +55,9 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--keep-going", description = "Continue after a round in which a promise was violated.")
     boolean keepGoing;
 
-    @Spec
+    @Option(names = "--back-to-back", description = "Leave the workers no time to recover between their faults. P5 is then expected to fail.") boolean backToBack;
+
+@Spec
     CommandSpec spec;
 
     @Override
@@ -107,7 +109,7 @@ public final class ChaosCommand implements Callable<Integer> {
         report.putFinal("outstanding_count", () -> (double) checker.countOutstanding());
         experiment.startLoad(WARM_UP, report);
         Measurement measurement = new Measurement(experiment);
-        RoundRunner runner = new RoundRunner(experiment, disks);
+        RoundRunner runner = new RoundRunner(experiment, disks, backToBack);
         try {
             runRounds(experiment, runner, report);
         } finally {

@@ -13,17 +13,24 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.concurrent.Phaser;
 
-/** Injects the faults of one round at a time. */
+/**
+ * Injects the faults of one round at a time. The sites' worker faults start together, a few seconds after the previous ones have all
+ * ended. Without that barrier, the takeovers at two sites can follow each other for longer than the bound of P5.
+ */
 final class RoundRunner {
     /** An outage restarts every checkpoint's age, so P5 can only fail if the next outage is at least this much later. */
     private static final int MIN_OUTAGE_INTERVAL_MS = HistoryChecker.MAX_CHECKPOINT_AGE_MS + 2_000;
 
-    private final Experiment experiment;
-    private final MemoryDisks disks;
+    private static final int MIN_WORKER_FAULT_DELAY_MS = 3_000;
+private static final int MAX_FAULT_DELAY_MS = 5_000;
+
+private final Experiment experiment;
+    private final MemoryDisks disks; private final boolean backToBack;
     private final Map<String, Double> faultCounts = new ConcurrentSkipListMap<>();
 
-    RoundRunner(Experiment experiment, MemoryDisks disks) {
+    RoundRunner(Experiment experiment, MemoryDisks disks, boolean backToBack) { this.backToBack = backToBack;
         this.experiment = experiment;
         this.disks = disks;
     }
@@ -42,10 +49,10 @@ final class RoundRunner {
      * partition by restarting its worker. Returns the milliseconds from the end of the last fault until then.
      */
     int runRound(List<List<Fault>> sequences) throws InterruptedException {
-        ExecutorService executor = Executors.newCachedThreadPool();
+        Phaser barrier = new Phaser() { @Override protected boolean onAdvance(int phase, int partyCount) { return false; } }; ExecutorService executor = Executors.newCachedThreadPool();
         try {
             for (Future<Integer> result :
-                    executor.invokeAll(sequences.stream().map(this::createTask).toList())) {
+                    executor.invokeAll(sequences.stream().map(sequence -> createTask(sequence, barrier)).toList())) {
                 result.get();
             }
         } catch (ExecutionException e) {
@@ -65,26 +72,34 @@ final class RoundRunner {
         return convergenceMs;
     }
 
-    private Callable<Integer> createTask(List<Fault> sequence) {
-        return () -> {
-            for (Fault fault : sequence) {
-                injectFault(fault);
-                faultCounts.merge(fault.kind().toString(), 1.0, Double::sum);
-            }
-            return sequence.size();
-        };
+private Callable<Integer> createTask(List<Fault> sequence, Phaser barrier) {
+ return () -> {
+  boolean registered = false;
+  try {
+   for (Fault fault : sequence) {
+    FaultContext context = new FaultContext(experiment, fault);
+    if (!backToBack && fault.kind().getScope() == FaultKind.Scope.WORKERS) {
+      if (!registered) { barrier.register(); registered = true; }
+      if (!fault.equals(sequence.get(0))) { barrier.awaitAdvanceInterruptibly(barrier.arrive()); }
     }
+    context.waitRandomTime(registered ? MIN_WORKER_FAULT_DELAY_MS : 0, MAX_FAULT_DELAY_MS);
+    injectFault(fault, context);
+    faultCounts.merge(fault.kind().toString(), 1.0, Double::sum);
+   }
+  } finally { if (registered) { barrier.arriveAndDeregister(); } }
+  return sequence.size();
+ };
+}
 
-    private void injectFault(Fault fault) throws InterruptedException {
-        FaultContext context = new FaultContext(experiment, fault);
+private void injectFault(Fault fault, FaultContext context) throws InterruptedException {
         WorkerFaults workers = new WorkerFaults(context);
         NetworkFaults network = new NetworkFaults(context);
-        context.waitRandomTime(0, 5_000);
+        
         switch (fault.kind()) {
             case KILL_WORKER -> workers.killWorker(workers.drawWorker());
             case PAUSE_WORKER -> workers.pauseWorker(workers.drawWorker());
             case ISOLATE_WORKER -> workers.isolateWorker(workers.drawWorker());
-            case REBALANCE_STORM -> workers.runRebalanceStorm();
+            case REBALANCE_STORM -> workers.runRebalanceStorm(!backToBack);
             case KILL_ALL_WORKERS -> workers.restartAllWorkers();
             case KILL_BUDGET_LEADER -> workers.killWorker(workers.findLeader());
             case PAUSE_BUDGET_LEADER -> workers.pauseWorker(workers.findLeader());

@@ -53,10 +53,10 @@ final class WorkerFaults {
         context.testbed.healWorker(context.site, index);
     }
 
-    /** Stops and starts workers without waiting for the rebalances that this causes. */
-    void runRebalanceStorm() {
+    /** Stops and starts workers without waiting for the rebalances. Without a survivor, that can leave no worker running. */
+void runRebalanceStorm(boolean keepSurvivor) { int survivor = drawWorker();
         for (int count = 0; count < STORM_RESTART_COUNT; count++) {
-            int index = drawWorker();
+            int index = (survivor + context.random.nextInt(keepSurvivor ? 1 : 0, workerCount)) % workerCount;
             if (context.random.nextBoolean()) {
                 context.printStep("SIGTERM to worker " + index);
                 context.testbed.stopWorker(context.site, index);
