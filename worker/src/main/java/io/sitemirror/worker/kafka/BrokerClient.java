@@ -59,7 +59,7 @@ public final class BrokerClient {
     private final Executor callbackExecutor;
     private final TopicMetadata metadata;
     private final NetworkClient client;
-    private final int requestTimeoutMs;
+    private final StallMonitor stallMonitor; private final int requestTimeoutMs;
 
     BrokerClient(Map<String, Object> clientProperties, Executor callbackExecutor) {
         this.callbackExecutor = callbackExecutor;
@@ -80,7 +80,7 @@ public final class BrokerClient {
                 MAX_IN_FLIGHT_PER_CONNECTION,
                 metadata,
                 null,
-                null);
+                null); stallMonitor = new StallMonitor(client, metadata);
     }
 
     public TopicMetadata getMetadata() {
@@ -136,7 +136,7 @@ public final class BrokerClient {
                 true,
                 timeoutMs,
                 response -> complete(response, onResponse, onFailure));
-        sendQueues
+        stallMonitor.onRequestQueued(node.idString(), nowMs); sendQueues
                 .computeIfAbsent(node.idString(), id -> new SendQueue(node, new ArrayDeque<>()))
                 .requests()
                 .add(new UnsentRequest(clientRequest, onFailure));
@@ -171,7 +171,7 @@ public final class BrokerClient {
                 pollTimeoutMs = Math.min(pollTimeoutMs, CONNECTION_POLL_TIMEOUT_MS);
             }
         }
-        client.poll(pollTimeoutMs, nowMs);
+        client.poll(pollTimeoutMs, nowMs); stallMonitor.checkConnections(Time.SYSTEM.milliseconds());
         sendQueues.values().removeIf(queue -> failUnsendableRequests(queue, nowMs));
         metadata.takeListenersToNotify().forEach(callbackExecutor::execute);
     }
@@ -217,7 +217,7 @@ public final class BrokerClient {
             } else {
                 return false;
             }
-            queue.requests().remove();
+            queue.requests().remove(); stallMonitor.onRequestEnded(queue.node().idString(), nowMs);
         }
         return true;
     }
@@ -225,7 +225,7 @@ public final class BrokerClient {
     @SuppressWarnings("unchecked") // The request's API key determines the response class.
     private <R extends AbstractResponse> void complete(
             ClientResponse response, Consumer<R> onResponse, Consumer<KafkaException> onFailure) {
-        if (response.hasResponse()) {
+        stallMonitor.onRequestEnded(response.destination(), response.receivedTimeMs()); if (response.hasResponse()) {
             callbackExecutor.execute(() -> onResponse.accept((R) response.responseBody()));
         } else if (response.authenticationException() != null) {
             fail(onFailure, response.authenticationException());
