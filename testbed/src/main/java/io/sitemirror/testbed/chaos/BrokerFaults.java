@@ -83,6 +83,9 @@ final class BrokerFaults implements AutoCloseable {
                 context.testbed.wipeBroker(context.site, broker);
                 disks.mountDisk(directory, dataDirectory);
             });
+            // A coordinator whose disk fails while it is loading serves an empty state, which is fatal to stock
+            // producers.
+            context.waitRandomTime(3_000, 5_000);
         }
         beginFailover("filling the disk of broker " + broker);
         disks.removeFreeSpace(directory);

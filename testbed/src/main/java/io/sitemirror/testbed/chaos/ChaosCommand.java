@@ -55,9 +55,12 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--keep-going", description = "Continue after a round in which a promise was violated.")
     boolean keepGoing;
 
-    @Option(names = "--back-to-back", description = "Leave the workers no time to recover between their faults. P5 is then expected to fail.") boolean backToBack;
+    @Option(
+            names = "--back-to-back",
+            description = "Leave the workers no time to recover between their faults. P5 is then expected to fail.")
+    boolean backToBack;
 
-@Spec
+    @Spec
     CommandSpec spec;
 
     @Override

@@ -12,8 +12,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 import java.util.concurrent.Phaser;
+import java.util.stream.IntStream;
 
 /**
  * Injects the faults of one round at a time. The sites' worker faults start together, a few seconds after the previous ones have all
@@ -24,13 +24,15 @@ final class RoundRunner {
     private static final int MIN_OUTAGE_INTERVAL_MS = HistoryChecker.MAX_CHECKPOINT_AGE_MS + 2_000;
 
     private static final int MIN_WORKER_FAULT_DELAY_MS = 3_000;
-private static final int MAX_FAULT_DELAY_MS = 5_000;
+    private static final int MAX_FAULT_DELAY_MS = 5_000;
 
-private final Experiment experiment;
-    private final MemoryDisks disks; private final boolean backToBack;
+    private final Experiment experiment;
+    private final MemoryDisks disks;
+    private final boolean backToBack;
     private final Map<String, Double> faultCounts = new ConcurrentSkipListMap<>();
 
-    RoundRunner(Experiment experiment, MemoryDisks disks, boolean backToBack) { this.backToBack = backToBack;
+    RoundRunner(Experiment experiment, MemoryDisks disks, boolean backToBack) {
+        this.backToBack = backToBack;
         this.experiment = experiment;
         this.disks = disks;
     }
@@ -49,10 +51,17 @@ private final Experiment experiment;
      * partition by restarting its worker. Returns the milliseconds from the end of the last fault until then.
      */
     int runRound(List<List<Fault>> sequences) throws InterruptedException {
-        Phaser barrier = new Phaser() { @Override protected boolean onAdvance(int phase, int partyCount) { return false; } }; ExecutorService executor = Executors.newCachedThreadPool();
+        Phaser barrier = new Phaser() {
+            @Override
+            protected boolean onAdvance(int phase, int partyCount) {
+                return false;
+            }
+        };
+        ExecutorService executor = Executors.newCachedThreadPool();
         try {
-            for (Future<Integer> result :
-                    executor.invokeAll(sequences.stream().map(sequence -> createTask(sequence, barrier)).toList())) {
+            for (Future<Integer> result : executor.invokeAll(sequences.stream()
+                    .map(sequence -> createTask(sequence, barrier))
+                    .toList())) {
                 result.get();
             }
         } catch (ExecutionException e) {
@@ -72,29 +81,38 @@ private final Experiment experiment;
         return convergenceMs;
     }
 
-private Callable<Integer> createTask(List<Fault> sequence, Phaser barrier) {
- return () -> {
-  boolean registered = false;
-  try {
-   for (Fault fault : sequence) {
-    FaultContext context = new FaultContext(experiment, fault);
-    if (!backToBack && fault.kind().getScope() == FaultKind.Scope.WORKERS) {
-      if (!registered) { barrier.register(); registered = true; }
-      if (!fault.equals(sequence.get(0))) { barrier.awaitAdvanceInterruptibly(barrier.arrive()); }
+    private Callable<Integer> createTask(List<Fault> sequence, Phaser barrier) {
+        return () -> {
+            boolean registered = false;
+            try {
+                for (Fault fault : sequence) {
+                    FaultContext context = new FaultContext(experiment, fault);
+                    if (!backToBack && fault.kind().getScope() == FaultKind.Scope.WORKERS) {
+                        if (!registered) {
+                            barrier.register();
+                            registered = true;
+                        }
+                        if (!fault.equals(sequence.get(0))) {
+                            barrier.awaitAdvanceInterruptibly(barrier.arrive());
+                        }
+                    }
+                    context.waitRandomTime(registered ? MIN_WORKER_FAULT_DELAY_MS : 0, MAX_FAULT_DELAY_MS);
+                    injectFault(fault, context);
+                    faultCounts.merge(fault.kind().toString(), 1.0, Double::sum);
+                }
+            } finally {
+                if (registered) {
+                    barrier.arriveAndDeregister();
+                }
+            }
+            return sequence.size();
+        };
     }
-    context.waitRandomTime(registered ? MIN_WORKER_FAULT_DELAY_MS : 0, MAX_FAULT_DELAY_MS);
-    injectFault(fault, context);
-    faultCounts.merge(fault.kind().toString(), 1.0, Double::sum);
-   }
-  } finally { if (registered) { barrier.arriveAndDeregister(); } }
-  return sequence.size();
- };
-}
 
-private void injectFault(Fault fault, FaultContext context) throws InterruptedException {
+    private void injectFault(Fault fault, FaultContext context) throws InterruptedException {
         WorkerFaults workers = new WorkerFaults(context);
         NetworkFaults network = new NetworkFaults(context);
-        
+
         switch (fault.kind()) {
             case KILL_WORKER -> workers.killWorker(workers.drawWorker());
             case PAUSE_WORKER -> workers.pauseWorker(workers.drawWorker());

@@ -54,7 +54,8 @@ final class WorkerFaults {
     }
 
     /** Stops and starts workers without waiting for the rebalances. Without a survivor, that can leave no worker running. */
-void runRebalanceStorm(boolean keepSurvivor) { int survivor = drawWorker();
+    void runRebalanceStorm(boolean keepSurvivor) {
+        int survivor = drawWorker();
         for (int count = 0; count < STORM_RESTART_COUNT; count++) {
             int index = (survivor + context.random.nextInt(keepSurvivor ? 1 : 0, workerCount)) % workerCount;
             if (context.random.nextBoolean()) {

@@ -58,7 +58,8 @@ public final class PartitionHistory {
     /** Records that the origin saved a record; for a transactional one, that its transaction committed. */
     public synchronized void recordAcknowledgement(int sequence, long offset, int sentMs, int nowMs) {
         // A retried batch can be acknowledged after its successor, so offsets are compared in the order of sequences.
-boolean late = sequence < acknowledgedCount - 1; if (late ? offset >= lastAcknowledgedOffset : offset <= lastAcknowledgedOffset) {
+        boolean late = sequence < acknowledgedCount - 1;
+        if (late ? offset >= lastAcknowledgedOffset : offset <= lastAcknowledgedOffset) {
             run.violations.add(
                     ViolationKind.WRITE_LOST,
                     Math.abs(lastAcknowledgedOffset - offset) + 1,

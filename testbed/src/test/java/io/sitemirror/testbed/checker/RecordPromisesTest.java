@@ -69,14 +69,16 @@ class RecordPromisesTest {
         assertThat(history.finishRun()).containsOnly(entry(ViolationKind.WRITE_LOST, 1L));
     }
 
-    @Test void acceptsALateAcknowledgementOnlyWithALowerOffset() {
- history.partition.recordAcknowledgement(2, 2, 0, 0);
- history.partition.recordAcknowledgement(0, 0, 0, 0);
- assertThat(checker.getViolationCount()).isZero();
- history.partition.recordAcknowledgement(1, 2, 0, 0);
- assertThat(checker.getViolationCount()).isOne(); }
+    @Test
+    void acceptsALateAcknowledgementOnlyWithALowerOffset() {
+        history.partition.recordAcknowledgement(2, 2, 0, 0);
+        history.partition.recordAcknowledgement(0, 0, 0, 0);
+        assertThat(checker.getViolationCount()).isZero();
+        history.partition.recordAcknowledgement(1, 2, 0, 0);
+        assertThat(checker.getViolationCount()).isOne();
+    }
 
-@Test
+    @Test
     void detectsReusedOriginOffsets() {
         history.writeAndCopyRecords(3);
         history.partition.recordAcknowledgement(3, 1, 0, 0);

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -142,6 +143,21 @@ final class SiteClient implements AutoCloseable {
                         .anySatisfy(problem -> assertThat(problem.toString()).contains(fragments));
             }
         });
+    }
+
+    /** Waits until the status and a worker's log name the lost range, and its metrics count it. */
+    void waitForLostOffsets(String kind, String partition, long firstOffset, long lastOffset) {
+        String range = "offsets " + firstOffset + " to " + lastOffset;
+        waitForProblem(kind, partition, range);
+        waitUntil(() -> assertThat(IntStream.range(0, testbed.getOptions().workerCount()))
+                .anySatisfy(worker -> {
+                    assertThat(testbed.getWorkerLogFile(site, worker))
+                            .content()
+                            .containsPattern(kind + " " + partition + ": .*" + range);
+                    assertThat(testbed.fetchWorkerPage(site, worker, "/metrics").orElseThrow())
+                            .asString()
+                            .containsPattern("sitemirror_lost_offsets_total\\{kind=\"" + kind + "\".* [1-9]");
+                }));
     }
 
     @Override

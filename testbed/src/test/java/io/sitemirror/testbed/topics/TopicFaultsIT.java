@@ -32,7 +32,7 @@ class TopicFaultsIT extends ThreeSiteTestBase {
         testbed.startSite(Testbed.HARBOR);
 
         harbor.assertValues("north.expired", 0, "0", "3");
-        harbor.waitForProblem("records_lost", "expired-0", "offsets 1 to 2");
+        harbor.waitForLostOffsets("records_lost", "north.expired-0", 1, 2);
     }
 
     @Test

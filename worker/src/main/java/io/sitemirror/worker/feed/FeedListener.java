@@ -14,7 +14,7 @@ public interface FeedListener {
 
     /**
      * The origin lost its tail and may reuse the offsets from {@code divergence} up to {@code previousOffset}. The
-     * stream continues at {@code divergence}.
+     * stream continues at {@code divergence}. If that has a lower or unknown leader epoch, the histories may differ before it too.
      */
     void onDivergence(long previousOffset, OriginPosition divergence);
 }

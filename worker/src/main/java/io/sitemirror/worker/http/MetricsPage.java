@@ -67,6 +67,11 @@ final class MetricsPage {
                         "problems",
                         "Current problems. The status command shows the cause and fix of each.",
                         Map.Entry::getValue);
+        new Series<>(report.lostOffsetCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
+                .addCounter(
+                        "lost_offsets",
+                        "Offsets that an origin or a copy lost. The status command and the log name each range.",
+                        Map.Entry::getValue);
     }
 
     private void addFlows(List<FlowStatus> flows) {

@@ -59,7 +59,8 @@ public final class BrokerClient {
     private final Executor callbackExecutor;
     private final TopicMetadata metadata;
     private final NetworkClient client;
-    private final StallMonitor stallMonitor; private final int requestTimeoutMs;
+    private final StallMonitor stallMonitor;
+    private final int requestTimeoutMs;
 
     BrokerClient(Map<String, Object> clientProperties, Executor callbackExecutor) {
         this.callbackExecutor = callbackExecutor;
@@ -80,7 +81,8 @@ public final class BrokerClient {
                 MAX_IN_FLIGHT_PER_CONNECTION,
                 metadata,
                 null,
-                null); stallMonitor = new StallMonitor(client, metadata);
+                null);
+        stallMonitor = new StallMonitor(client, metadata);
     }
 
     public TopicMetadata getMetadata() {
@@ -136,7 +138,8 @@ public final class BrokerClient {
                 true,
                 timeoutMs,
                 response -> complete(response, onResponse, onFailure));
-        stallMonitor.onRequestQueued(node.idString(), nowMs); sendQueues
+        stallMonitor.onRequestQueued(node.idString(), nowMs);
+        sendQueues
                 .computeIfAbsent(node.idString(), id -> new SendQueue(node, new ArrayDeque<>()))
                 .requests()
                 .add(new UnsentRequest(clientRequest, onFailure));
@@ -171,7 +174,8 @@ public final class BrokerClient {
                 pollTimeoutMs = Math.min(pollTimeoutMs, CONNECTION_POLL_TIMEOUT_MS);
             }
         }
-        client.poll(pollTimeoutMs, nowMs); stallMonitor.checkConnections(Time.SYSTEM.milliseconds());
+        client.poll(pollTimeoutMs, nowMs);
+        stallMonitor.checkConnections(Time.SYSTEM.milliseconds());
         sendQueues.values().removeIf(queue -> failUnsendableRequests(queue, nowMs));
         metadata.takeListenersToNotify().forEach(callbackExecutor::execute);
     }
@@ -217,7 +221,8 @@ public final class BrokerClient {
             } else {
                 return false;
             }
-            queue.requests().remove(); stallMonitor.onRequestEnded(queue.node().idString(), nowMs);
+            queue.requests().remove();
+            stallMonitor.onRequestEnded(queue.node().idString(), nowMs);
         }
         return true;
     }
@@ -225,7 +230,8 @@ public final class BrokerClient {
     @SuppressWarnings("unchecked") // The request's API key determines the response class.
     private <R extends AbstractResponse> void complete(
             ClientResponse response, Consumer<R> onResponse, Consumer<KafkaException> onFailure) {
-        stallMonitor.onRequestEnded(response.destination(), response.receivedTimeMs()); if (response.hasResponse()) {
+        stallMonitor.onRequestEnded(response.destination(), response.receivedTimeMs());
+        if (response.hasResponse()) {
             callbackExecutor.execute(() -> onResponse.accept((R) response.responseBody()));
         } else if (response.authenticationException() != null) {
             fail(onFailure, response.authenticationException());

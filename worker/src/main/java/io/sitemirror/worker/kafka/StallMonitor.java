@@ -72,7 +72,8 @@ final class StallMonitor {
             metadataVersion = metadata.updateVersion();
             metadataProgressMs = nowMs;
             metadataTimeoutMs = MIN_STALL_MS;
-        } else if (nowMs - metadataProgressMs > metadataTimeoutMs && metadata.fetch().nodes().size() > 1) {
+        } else if (nowMs - metadataProgressMs > metadataTimeoutMs
+                && metadata.fetch().nodes().size() > 1) {
             for (Node broker : metadata.fetch().nodes()) {
                 if (client.inFlightRequestCount(broker.idString()) > getRequests(broker.idString()).count) {
                     client.disconnect(broker.idString());

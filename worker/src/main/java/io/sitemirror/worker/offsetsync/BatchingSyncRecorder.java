@@ -106,6 +106,11 @@ final class BatchingSyncRecorder implements SyncRecorder {
         }
 
         @Override
+        public long getStreamStartOffset() {
+            return builder.getStreamStartOffset();
+        }
+
+        @Override
         public void recordStart(OriginPosition position) {
             if (!position.equals(builder.getOriginEnd())) {
                 builder.startSegment(position);

@@ -4,6 +4,7 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -61,9 +62,13 @@ final class MapRecovery implements Cancellable {
             } else if (storedEpoch < 0 || storedEpoch == leaderEpoch) {
                 replayHeaders(storedMap, logStartOffset, endOffset, endOffset);
             } else {
-                reader.lookUpEpochEnd(
-                        storedEpoch,
-                        validEnd -> replayHeaders(storedMap, logStartOffset, validEnd.offset(), endOffset));
+                reader.lookUpEpochEnd(storedEpoch, validEnd -> {
+                    if (validEnd.leaderEpoch() == storedEpoch) {
+                        replayHeaders(storedMap, logStartOffset, validEnd.offset(), endOffset);
+                    } else {
+                        verifyLastRange(storedMap, logStartOffset, Math.min(validEnd.offset(), endOffset), endOffset);
+                    }
+                });
             }
         }));
     }
@@ -76,6 +81,36 @@ final class MapRecovery implements Cancellable {
 
     private void scheduleRetry(OffsetMap storedMap) {
         reader.schedule(RETRY_BACKOFF, () -> start(storedMap));
+    }
+
+    /**
+     * Discards ranges until the last one agrees with the log. A log without the map's leader epoch can have other entries even
+     * below the end of an earlier epoch, because a second unclean election restores what the first one removed.
+     */
+    private void verifyLastRange(OffsetMap storedMap, long logStartOffset, long validEndOffset, long endOffset) {
+        OffsetRange range = storedMap.truncateTo(validEndOffset).getLastRange();
+        if (range == null || range.getCopyEndOffset() <= logStartOffset) {
+            replayHeaders(storedMap, logStartOffset, range == null ? 0 : range.getCopyEndOffset(), endOffset);
+            return;
+        }
+        long lastOffset = range.getCopyEndOffset() - 1;
+        AtomicBoolean confirmed = new AtomicBoolean();
+        new Replay(storedMap, storedMap, endOffset)
+                .scanHeaders(
+                        lastOffset,
+                        (copyOffset, header) -> {
+                            // If compaction removed the record, a later one shows that the log had it.
+                            confirmed.set(Long.compare(copyOffset, lastOffset)
+                                    == Long.compare(header.offset(), range.toOriginOffset(lastOffset)));
+                            return false;
+                        },
+                        nextOffset -> {
+                            if (confirmed.get()) {
+                                replayHeaders(storedMap, logStartOffset, range.getCopyEndOffset(), endOffset);
+                            } else {
+                                verifyLastRange(storedMap, logStartOffset, range.copyOffset(), endOffset);
+                            }
+                        });
     }
 
     private void replayHeaders(OffsetMap storedMap, long logStartOffset, long validEndOffset, long endOffset) {

@@ -42,6 +42,17 @@ final class OffsetMapBuilder {
                 : new OriginPosition(getOriginTopicId(), originEndLeaderEpoch, originEndOffset);
     }
 
+    long getStreamStartOffset() {
+        return segmentCount > segments.size()
+                ? 0
+                : segments.stream()
+                        .map(Segment::start)
+                        .filter(start -> start.topicId().equals(getOriginTopicId()))
+                        .mapToLong(OriginPosition::offset)
+                        .min()
+                        .orElse(0);
+    }
+
     void startSegment(OriginPosition start) {
         List<Segment> extended = new ArrayList<>(segments);
         extended.add(new Segment(copyEndOffset, start, new LogPosition(originEndLeaderEpoch, originEndOffset)));

@@ -13,6 +13,11 @@ public interface PartitionRecorder {
     @Nullable
     OriginPosition getResumePosition();
 
+    /** Returns an origin offset at or below the one at which copying of the current origin topic started. */
+    default long getStreamStartOffset() {
+        return 0;
+    }
+
     /** Returns the copy offset at which the stored syncs ended when this recorder was opened. */
     long getStoredEndOffset();
 

@@ -102,6 +102,7 @@ final class PartitionProblems {
     }
 
     void reportRecordsLost(long firstOffset, long endOffset) {
+        registry.countLostOffsets(RECORDS_LOST, Math.max(0, endOffset - firstOffset));
         reportIncident(
                 RECORDS_LOST,
                 "The origin deleted offsets %d to %d before they were copied.".formatted(firstOffset, endOffset - 1),
@@ -109,6 +110,7 @@ final class PartitionProblems {
     }
 
     void reportDivergence(long firstOffset, long endOffset) {
+        registry.countLostOffsets(ORIGIN_DIVERGED, Math.max(0, endOffset - firstOffset));
         reportIncident(
                 ORIGIN_DIVERGED,
                 "The origin lost offsets %d to %d. The copy keeps them, followed by the records that reuse those offsets."
@@ -125,6 +127,7 @@ final class PartitionProblems {
     }
 
     void reportCopyTruncated(long firstOffset, long endOffset) {
+        registry.countLostOffsets(COPY_TRUNCATED, Math.max(0, endOffset - firstOffset));
         reportIncident(
                 COPY_TRUNCATED,
                 "The copy lost its acknowledged offsets %d to %d. Their records are copied again."

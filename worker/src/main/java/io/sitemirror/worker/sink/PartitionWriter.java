@@ -41,6 +41,8 @@ final class PartitionWriter implements FencedLog.Listener {
         SCHEDULED,
         /** Waiting for the {@link FencedLog}. */
         BUSY,
+        /** Waiting for the {@link DivergenceSearch}. */
+        SEARCHING,
         /** Waiting until a backoff has elapsed and the partition is writable. */
         BACKING_OFF
     }
@@ -67,6 +69,7 @@ final class PartitionWriter implements FencedLog.Listener {
     private long backoffMs;
     private long progressNanos;
     private long acknowledgedEndOffset;
+    private long copyEndOffset;
     private long misplacedOffset = -1;
 
     PartitionWriter(
@@ -149,12 +152,9 @@ final class PartitionWriter implements FencedLog.Listener {
             scope.requestSuccessor("needs a new producer epoch to restart its sequence");
         } else {
             long startNanos = context.scheduler().getNanoTime();
-            AdoptedPrefix prefix = settings.topic().adoptedPrefixes().get(partition.partition());
+
             operation = new FenceScan(
-                    scope,
-                    misplacedOffset,
-                    prefix == null ? 0 : prefix.copyEndOffset(),
-                    fence -> recoverPosition(scope, fence, startNanos));
+                    scope, misplacedOffset, getAdoptedEndOffset(), fence -> recoverPosition(scope, fence, startNanos));
         }
     }
 
@@ -213,6 +213,7 @@ final class PartitionWriter implements FencedLog.Listener {
     @Override
     public void onIdle(long endOffset, int leaderEpoch) {
         getSession().recorder().recordCopyEnd(endOffset, leaderEpoch);
+        copyEndOffset = endOffset;
         if (backoffMs == 0 || !isEnabled()) {
             problems.clearError();
         }
@@ -289,7 +290,45 @@ final class PartitionWriter implements FencedLog.Listener {
         }
     }
 
+    private long getAdoptedEndOffset() {
+        AdoptedPrefix prefix = settings.topic().adoptedPrefixes().get(partition.partition());
+        return prefix == null ? 0 : prefix.copyEndOffset();
+    }
+
+    private @Nullable Divergence findDivergenceToResolve() {
+        Divergence divergence = queue.getUnresolvedDivergence();
+        return divergence != null
+                        && isEnabled()
+                        && divergence
+                                .previous()
+                                .topicId()
+                                .equals(settings.topic().origin().topicId())
+                ? divergence
+                : null;
+    }
+
+    private void searchCommonHistory(Divergence divergence) {
+        state = State.SEARCHING;
+        DivergenceSearch search = new DivergenceSearch(
+                new FenceScope(context, requireNonNull(generation), appender, problems::setError),
+                queue.getOrigin(),
+                divergence,
+                (position, firstLostOffset) -> {
+                    state = State.IDLE;
+                    queue.resolveDivergence(
+                            position, firstLostOffset, divergence.previous().offset());
+                });
+        operation = search;
+        search.start(
+                getAdoptedEndOffset(), copyEndOffset, getSession().recorder().getStreamStartOffset());
+    }
+
     private void continueIfIdle() {
+        if (state == State.SEARCHING
+                && (findDivergenceToResolve() == null || getSession().log().needsVerification())) {
+            operation.cancel();
+            state = State.IDLE;
+        }
         if (state == State.IDLE) {
             continueCopying();
         }
@@ -297,12 +336,15 @@ final class PartitionWriter implements FencedLog.Listener {
 
     private void continueCopying() {
         Session current = getSession();
+        Divergence divergence = findDivergenceToResolve();
         if (current.log().needsVerification() || problems.hasForeignRecord()) {
             state = State.BUSY;
             current.log().verifyLog();
         } else if (queue.advanceToRecords(current.recorder())) {
             state = State.SCHEDULED;
             appendScheduler.scheduleAppend(this::appendBatch, queue.getSize());
+        } else if (divergence != null) {
+            searchCommonHistory(divergence);
         } else {
             state = State.IDLE;
             if (isEnabled()) {

@@ -32,6 +32,12 @@ final class RecordQueue implements FeedListener {
     /** The position up to which the copy is complete, and at which the entries start. */
     private @Nullable OriginPosition position;
 
+    /** The position at which the entries end. */
+    private @Nullable OriginPosition receivedPosition;
+
+    /** Follows the entries. There is no subscription until it is resolved. */
+    private @Nullable Divergence unresolvedDivergence;
+
     private int headRecordIndex;
     private long size;
     private long originEndOffset;
@@ -59,6 +65,7 @@ final class RecordQueue implements FeedListener {
 
     @Override
     public void onBlock(RecordBlock block) {
+        receivedPosition = block.nextPosition();
         size += block.size();
         originEndOffset = block.endOffset();
         addEntry(new Records(block));
@@ -72,9 +79,32 @@ final class RecordQueue implements FeedListener {
 
     @Override
     public void onDivergence(long previousOffset, OriginPosition divergence) {
-        problems.reportDivergence(divergence.offset(), previousOffset);
-        originEndOffset = divergence.offset();
-        addEntry(new Discontinuity(divergence, false));
+        if (receivedPosition != null && divergence.leaderEpoch() < receivedPosition.leaderEpoch()) {
+            unresolvedDivergence = new Divergence(receivedPosition, divergence);
+            unsubscribe();
+            onEntry.run();
+        } else {
+            resolveDivergence(divergence, divergence.offset(), previousOffset);
+        }
+    }
+
+    /** Continues at {@code resumePosition}, and reports the origin's loss of the given offsets. */
+    void resolveDivergence(OriginPosition resumePosition, long firstLostOffset, long lostEndOffset) {
+        unresolvedDivergence = null;
+        if (firstLostOffset < lostEndOffset) {
+            problems.reportDivergence(firstLostOffset, lostEndOffset);
+        }
+        originEndOffset = resumePosition.offset();
+        addEntry(new Discontinuity(resumePosition, false));
+    }
+
+    @Nullable
+    Divergence getUnresolvedDivergence() {
+        return unresolvedDivergence;
+    }
+
+    OriginPartition getOrigin() {
+        return origin;
     }
 
     /** Subscribes unless there is a subscription, or entries of the previous one remain. */
@@ -83,6 +113,8 @@ final class RecordQueue implements FeedListener {
             return;
         }
         subscribedTopicId = topicId;
+        receivedPosition = position;
+        unresolvedDivergence = null;
         subscription = position != null && position.topicId().equals(topicId)
                 ? feed.resume(origin, position, this)
                 : feed.start(origin, topicId, position == null ? start : StartPosition.EARLIEST, this);
@@ -107,6 +139,7 @@ final class RecordQueue implements FeedListener {
         unsubscribe();
         receivedAllNanos = caughtUpNanos;
         entries.clear();
+        unresolvedDivergence = null;
         sampledEntryCount = 0;
         headRecordIndex = 0;
         size = 0;
@@ -210,6 +243,9 @@ final class RecordQueue implements FeedListener {
     private void addEntry(Entry entry) {
         if (entries.isEmpty()) {
             copiedAllNanos = getReceivedAllNanos();
+        }
+        if (entry instanceof Discontinuity discontinuity) {
+            receivedPosition = discontinuity.position();
         }
         entries.add(entry);
         onEntry.run();

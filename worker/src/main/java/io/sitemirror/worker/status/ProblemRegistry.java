@@ -17,6 +17,8 @@ public final class ProblemRegistry {
 
     private final Map<String, Map<String, Problem>> problemsByKind = new TreeMap<>();
 
+    private final Map<String, Long> lostOffsetCounts = new TreeMap<>();
+
     /** Keeps a topic or group name from adding lines to a log or escape sequences to a terminal. */
     public static String escapeControlCharacters(String text) {
         return text.replaceAll("\\p{Cc}", "?");
@@ -39,6 +41,15 @@ public final class ProblemRegistry {
             LOG.info(
                     "{} {}: resolved; {} of this kind remain", kind, escapeControlCharacters(subject), problems.size());
         }
+    }
+
+    /** Adds the size of a lost range to the total of {@code kind}. */
+    public synchronized void countLostOffsets(String kind, long offsetCount) {
+        lostOffsetCounts.merge(kind, offsetCount, Long::sum);
+    }
+
+    synchronized Map<String, Long> getLostOffsetCounts() {
+        return Map.copyOf(lostOffsetCounts);
     }
 
     public synchronized List<Problem> getProblems() {

@@ -11,7 +11,11 @@ import java.util.function.ToLongFunction;
  * @param problems the first few of each kind
  */
 public record WorkerReport(
-        WorkerSample current, WorkerSample earlier, Map<String, Integer> problemCounts, List<Problem> problems) {
+        WorkerSample current,
+        WorkerSample earlier,
+        Map<String, Integer> problemCounts,
+        List<Problem> problems,
+        Map<String, Long> lostOffsetCounts) {
     /** Returns the change of {@code value} per second. */
     double computeRate(ToLongFunction<WorkerSample> value) {
         long intervalMs = current.uptimeMs() - earlier.uptimeMs();

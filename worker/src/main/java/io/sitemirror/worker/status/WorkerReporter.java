@@ -40,6 +40,10 @@ public final class WorkerReporter {
         }
         WorkerSample current = sampler.get();
         return new WorkerReport(
-                current, recentSamples.isEmpty() ? current : recentSamples.getFirst(), problemCounts, listedProblems);
+                current,
+                recentSamples.isEmpty() ? current : recentSamples.getFirst(),
+                problemCounts,
+                listedProblems,
+                problems.getLostOffsetCounts());
     }
 }

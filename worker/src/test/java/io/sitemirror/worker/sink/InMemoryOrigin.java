@@ -35,6 +35,7 @@ final class InMemoryOrigin {
     private Uuid topicId = new Uuid(1, 1);
     private String codec = "none";
     private int subscribeCount;
+    private int leaderEpoch = 3;
 
     synchronized Uuid getTopicId() {
         return topicId;
@@ -53,6 +54,13 @@ final class InMemoryOrigin {
         return recordsByPartition.computeIfAbsent(partition, unused -> new ArrayList<>());
     }
 
+    /** Elects a leader whose log has {@code records}. */
+    synchronized void replaceLog(int partition, List<OriginRecord> records, int newLeaderEpoch) {
+        recordsByPartition.put(partition, new ArrayList<>(records));
+        leaderEpoch = newLeaderEpoch;
+        subscriptions.forEach(Subscription::scheduleDelivery);
+    }
+
     synchronized int getSubscribeCount() {
         return subscribeCount;
     }
@@ -69,7 +77,8 @@ final class InMemoryOrigin {
 
     synchronized void appendRecord(int partition, long timestamp, ByteBuffer key, ByteBuffer value, Header... headers) {
         List<OriginRecord> records = getRecords(partition);
-        records.add(new OriginRecord(records.size() + records.size() / 5L, 3, timestamp, key, value, headers));
+        records.add(
+                new OriginRecord(records.size() + records.size() / 5L, leaderEpoch, timestamp, key, value, headers));
         subscriptions.stream()
                 .filter(subscription -> subscription.partition == partition)
                 .forEach(Subscription::scheduleDelivery);
@@ -157,12 +166,32 @@ final class InMemoryOrigin {
             });
         }
 
+        /** Validates the position as a broker does for a fetch. */
+        private boolean reportDivergence(List<OriginRecord> log) {
+            OriginPosition previous = position;
+            boolean epochKnown = previous.leaderEpoch() >= 0 && previous.leaderEpoch() <= leaderEpoch;
+            OriginPosition end = log.stream()
+                    .filter(record -> !epochKnown || record.leaderEpoch() <= previous.leaderEpoch())
+                    .map(record -> new OriginPosition(topicId, record.leaderEpoch(), record.offset() + 1))
+                    .reduce(new OriginPosition(topicId, previous.leaderEpoch(), 0), (earlier, later) -> later);
+            position = new OriginPosition(
+                    topicId, epochKnown ? end.leaderEpoch() : -1, Math.min(end.offset(), previous.offset()));
+            if (!position.equals(previous)) {
+                listener.onDivergence(previous.offset(), position);
+            }
+            return !position.equals(previous);
+        }
+
         private void deliverBlock() {
             if (!started) {
                 started = true;
                 listener.onStart(position);
             }
             List<OriginRecord> log = getRecords(partition);
+            if (reportDivergence(log)) {
+                scheduleDelivery();
+                return;
+            }
             List<OriginRecord> records = log.stream()
                     .filter(record -> record.offset() >= position.offset())
                     .limit(MAX_BLOCK_RECORD_COUNT)

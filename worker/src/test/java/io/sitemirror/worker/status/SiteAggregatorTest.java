@@ -49,7 +49,11 @@ class SiteAggregatorTest {
 
     private static WorkerReport createReport(long backlogRecords, long checkpointAgeMs) {
         return new WorkerReport(
-                createSample(3, backlogRecords, checkpointAgeMs), createSample(1, 5_000, 0), Map.of(), List.of());
+                createSample(3, backlogRecords, checkpointAgeMs),
+                createSample(1, 5_000, 0),
+                Map.of(),
+                List.of(),
+                Map.of());
     }
 
     private static WorkerSample createSample(long seconds, long backlogRecords, long checkpointAgeMs) {

@@ -1,15 +1,12 @@
 package io.sitemirror.worker.kafka.fetch;
 
 import io.sitemirror.worker.runtime.Cancellable;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.message.FetchResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
@@ -24,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * data, so a short pause costs nothing.
  */
 final class BrokerCursor implements LogCursor {
-    private static final int MAX_EPOCH_HISTORY = 8;
 
     private final FetchContext context;
     private final LogReader reader;
@@ -32,9 +28,6 @@ final class BrokerCursor implements LogCursor {
     private final IsolationLevel isolation;
     private final LogListener listener;
     private final FetchContext.Retry retry;
-
-    /** By leader epoch, the position before the first delivered batch of that epoch. */
-    private final TreeMap<Integer, LogPosition> epochStarts = new TreeMap<>();
 
     private Fetcher.PartitionKey key;
     private LogPosition position;
@@ -169,10 +162,15 @@ final class BrokerCursor implements LogCursor {
         }
         if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
             lookUpOffset(LogReader.EARLIEST_TIMESTAMP, this::compareWithLogStart);
+        } else if ((data.errorCode() == Errors.UNKNOWN_LEADER_EPOCH.code()
+                        || data.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code())
+                && retry.isBackoffAtMaximum()) {
+            checkEpochRegression(leader.epoch(), this::failOnRestoredCluster);
         } else if (data.errorCode() != Errors.NONE.code()) {
             retryFetch(Errors.forCode(data.errorCode()).exception());
         } else if (FetchResponse.isDivergingEpoch(data)) {
-            rewindTo(findDivergence(data.divergingEpoch()));
+            EpochEndOffset commonEpoch = data.divergingEpoch();
+            rewindTo(new LogPosition(commonEpoch.epoch(), Math.min(commonEpoch.endOffset(), position.offset())));
         } else {
             FetchedPartition fetched = new FetchedPartition(data, position, context.getDecompressionBuffers());
             if (fetched.getCorruption() != null) {
@@ -199,9 +197,7 @@ final class BrokerCursor implements LogCursor {
                 || chunk.logStartOffset() != logStartOffset
                 || chunk.lastStableOffset() != lastStableOffset
                 || chunk.highWatermark() != highWatermark;
-        if (chunk.nextPosition().leaderEpoch() != position.leaderEpoch()) {
-            recordEpochStarts(chunk);
-        }
+
         position = chunk.nextPosition();
         logStartOffset = chunk.logStartOffset();
         lastStableOffset = chunk.lastStableOffset();
@@ -216,32 +212,10 @@ final class BrokerCursor implements LogCursor {
         return atEnd;
     }
 
-    private void recordEpochStarts(LogChunk chunk) {
-        LogPosition previous = position;
-        for (LogBatch batch : chunk.batches()) {
-            if (batch.leaderEpoch() != previous.leaderEpoch()) {
-                epochStarts.putIfAbsent(batch.leaderEpoch(), previous);
-            }
-            previous = new LogPosition(batch.leaderEpoch(), batch.lastOffset() + 1);
-        }
-        while (epochStarts.size() > MAX_EPOCH_HISTORY) {
-            epochStarts.pollFirstEntry();
-        }
-    }
-
-    /** The histories agree until the common epoch ends in either of them. */
-    private LogPosition findDivergence(EpochEndOffset commonEpoch) {
-        long offset = Math.min(commonEpoch.endOffset(), position.offset());
-        Map.Entry<Integer, LogPosition> lostEpoch = epochStarts.higherEntry(commonEpoch.epoch());
-        return lostEpoch != null && lostEpoch.getValue().offset() <= offset
-                ? lostEpoch.getValue()
-                : new LogPosition(commonEpoch.epoch(), offset);
-    }
-
     private void rewindTo(LogPosition divergence) {
         long previousOffset = position.offset();
         position = divergence;
-        epochStarts.values().removeIf(start -> start.offset() >= divergence.offset());
+
         listener.onTruncation(previousOffset, divergence);
         requestFetch();
     }
@@ -256,9 +230,29 @@ final class BrokerCursor implements LogCursor {
             lookUpOffset(LogReader.LATEST_TIMESTAMP, this::compareWithLogEnd);
         } else {
             // A broker that knows the epoch reports a divergence instead. This one may be a deposed leader.
-            retryFetch(new OffsetOutOfRangeException("Broker " + leader.brokerId() + " does not know leader epoch "
-                    + position.leaderEpoch() + " of " + partition + " at offset " + offset));
+            checkEpochRegression(
+                    position.leaderEpoch(),
+                    () -> lookUpOffset(
+                            LogReader.LATEST_TIMESTAMP,
+                            endOffset -> rewindTo(LogPosition.ofOffset(Math.min(offset, endOffset)))));
         }
+    }
+
+    private void checkEpochRegression(int leaderEpoch, Runnable onRegression) {
+        context.getRegressionCheck()
+                .checkEpoch(new TopicIdPartition(key.topicId(), partition), leaderEpoch, regressed -> {
+                    if (regressed && !paused && !cancelled) {
+                        onRegression.run();
+                    } else {
+                        retryFetch(null);
+                    }
+                });
+    }
+
+    /** Kafka's metadata cache never accepts a lower epoch, and all other state of this process is equally outdated. */
+    private void failOnRestoredCluster() {
+        throw new IllegalStateException("All brokers report a leader epoch below " + leader.epoch() + " for "
+                + partition + ", so the cluster was restored to an earlier state. Restart the worker.");
     }
 
     private void compareWithLogEnd(long endOffset) {

@@ -43,6 +43,7 @@ final class FetchContext {
     private final BufferSupplier decompressionBuffers = BufferSupplier.create();
     private final KafkaEventLoop eventLoop;
     private final TopicMetadata metadata;
+    private final EpochRegressionCheck regressionCheck;
     private final Duration fetchInterval;
     private final int firstConnectionIndex;
 
@@ -51,6 +52,7 @@ final class FetchContext {
         this.fetchInterval = fetchInterval;
         this.firstConnectionIndex = firstConnectionIndex;
         metadata = eventLoop.getBrokerClient().getMetadata();
+        regressionCheck = new EpochRegressionCheck(eventLoop.getBrokerClient());
     }
 
     Scheduler getScheduler() {
@@ -59,6 +61,10 @@ final class FetchContext {
 
     BrokerClient getClient() {
         return eventLoop.getBrokerClient();
+    }
+
+    EpochRegressionCheck getRegressionCheck() {
+        return regressionCheck;
     }
 
     BufferSupplier getDecompressionBuffers() {
@@ -99,6 +105,10 @@ final class FetchContext {
         Retry(Runnable operation, Consumer<KafkaException> onError) {
             this.operation = operation;
             this.onError = onError;
+        }
+
+        boolean isBackoffAtMaximum() {
+            return backoffMs == MAX_BACKOFF_MS;
         }
 
         void resetBackoff() {

@@ -15,7 +15,8 @@ public interface LogListener {
 
     /**
      * The log does not contain the entries before the cursor's offset {@code previousOffset}: it ends earlier, or has
-     * another leader epoch there. The cursor continues at {@code divergence}.
+     * another leader epoch there. The cursor continues at {@code divergence}. If that has a lower or unknown epoch, the
+     * histories may differ before it too.
      */
     void onTruncation(long previousOffset, LogPosition divergence);
 

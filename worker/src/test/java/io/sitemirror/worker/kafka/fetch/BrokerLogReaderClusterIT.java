@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogReaderFixture.RecordingCursor;
 import io.sitemirror.worker.testing.EmbeddedKafka;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,8 @@ import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -74,6 +77,29 @@ class BrokerLogReaderClusterIT {
     }
 
     @Test
+    void deliversEveryRecordAtTheRateOfABrokerQuota() throws Exception {
+        TopicIdPartition partition = fixture.createPartition(Map.of());
+        String value = "x".repeat(100_000);
+        int recordCount = 14;
+        IntStream.range(0, recordCount).forEach(index -> fixture.sendValues(partition, value));
+        setFetchQuota(100_000.0);
+        try {
+            // Repeated until the quota is in effect. It then admits ten seconds of its rate at once, which is less than
+            // the log.
+            waitUntil(() -> {
+                long startNanos = System.nanoTime();
+                fixture.openCursor(partition, 0)
+                        .waitForEvents(IntStream.range(0, recordCount)
+                                .mapToObj(index -> index + ":" + value)
+                                .toArray(String[]::new));
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
+            });
+        } finally {
+            setFetchQuota(null);
+        }
+    }
+
+    @Test
     void skipsCompactionGapsWithoutReportingLoss() throws Exception {
         TopicIdPartition partition = fixture.createPartition(
                 Map.of("cleanup.policy", "compact", "segment.bytes", "1048576", "min.cleanable.dirty.ratio", "0"));
@@ -86,5 +112,14 @@ class BrokerLogReaderClusterIT {
             RecordingCursor cursor = fixture.openCursor(partition, 1);
             cursor.waitForEvents("3:" + large, "4:" + large);
         });
+    }
+
+    private static void setFetchQuota(Double bytesPerSecond) throws Exception {
+        fixture.admin
+                .alterClientQuotas(List.of(new ClientQuotaAlteration(
+                        new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "sitemirror-reader-test")),
+                        List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", bytesPerSecond)))))
+                .all()
+                .get();
     }
 }

@@ -1,0 +1,152 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import io.sitemirror.worker.runtime.Cancellable;
+import java.util.Optional;
+import java.util.function.ObjLongConsumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+
+/**
+ * Finds the last copied record that belongs to the origin's current history, by an exponential and then binary search from
+ * the copy's end.
+ *
+ * <p>The origin cannot name that record. After a second unclean election, its common epoch can end later than it did in the
+ * history that was copied, and continuing at the reported offset would skip the restored records. If epochs may have been
+ * reused, each examined record is compared with the origin's.
+ */
+final class DivergenceSearch implements LogListener, Cancellable {
+    private final FenceScope scope;
+    private final OriginPartition origin;
+    private final Divergence divergence;
+    private final ObjLongConsumer<OriginPosition> onResult;
+
+    /** The copy offsets that remain to be examined. */
+    private long startOffset;
+
+    private long endOffset;
+    private long probeOffset;
+    private long distance = 1;
+    private OriginPosition commonEnd;
+    private long firstLostOffset;
+    private Cancellable operation = () -> {};
+
+    /** {@code onResult} receives the resume position, and the first origin offset whose copied record the origin lost. */
+    DivergenceSearch(
+            FenceScope scope, OriginPartition origin, Divergence divergence, ObjLongConsumer<OriginPosition> onResult) {
+        this.scope = scope;
+        this.origin = origin;
+        this.divergence = divergence;
+        this.onResult = onResult;
+        commonEnd = divergence.reported();
+        firstLostOffset = commonEnd.offset();
+    }
+
+    /** Searches the given copy offsets. If no record there is common, copying resumes at {@code streamStartOffset}. */
+    void start(long copyStartOffset, long copyEndOffset, long streamStartOffset) {
+        startOffset = copyStartOffset;
+        endOffset = copyEndOffset;
+        commonEnd = new OriginPosition(
+                commonEnd.topicId(), OriginPosition.UNKNOWN_EPOCH, Math.min(streamStartOffset, commonEnd.offset()));
+        continueSearch();
+    }
+
+    @Override
+    public void cancel() {
+        operation.cancel();
+    }
+
+    @Override
+    public void onChunk(LogChunk chunk) {
+        for (LogBatch batch : chunk.batches()) {
+            try (RecordIterator records = batch.records().get()) {
+                LogRecord record = records.readNext();
+                OriginHeader header = record == null
+                        ? null
+                        : OriginHeader.find(record.headers()).orElse(null);
+                if (record != null && header != null && record.offset() < endOffset) {
+                    operation.cancel();
+                    examineRecord(record, header);
+                    return;
+                }
+            }
+        }
+        if (chunk.nextPosition().offset() >= endOffset) {
+            operation.cancel();
+            endOffset = probeOffset;
+            continueSearch();
+        }
+    }
+
+    @Override
+    public void onRecordsDeleted(long firstDeletedOffset, long logStartOffset) {
+        // The cursor continues at the first retained record.
+    }
+
+    @Override
+    public void onTruncation(long previousOffset, LogPosition position) {
+        // The copy has a new leader epoch, for which its writer cancels the search.
+    }
+
+    @Override
+    public void onError(KafkaException error) {
+        scope.onError().accept(error);
+    }
+
+    private void continueSearch() {
+        if (startOffset < endOffset) {
+            probeOffset = Math.max(endOffset - distance, startOffset + (endOffset - startOffset) / 2);
+            distance = Math.min(2 * distance, endOffset);
+            operation = scope.context()
+                    .reader()
+                    .openCursor(
+                            scope.appender().getPartition(),
+                            LogPosition.ofOffset(probeOffset),
+                            IsolationLevel.READ_UNCOMMITTED,
+                            this);
+            return;
+        }
+        OriginPosition reported = divergence.reported();
+        boolean epochEndsEarlier = commonEnd.leaderEpoch() == reported.leaderEpoch()
+                && reported.offset()
+                        < Math.min(commonEnd.offset(), divergence.previous().offset());
+        onResult.accept(epochEndsEarlier ? reported : commonEnd, Math.min(firstLostOffset, commonEnd.offset()));
+    }
+
+    private void examineRecord(LogRecord record, OriginHeader header) {
+        if (!header.topicId().equals(commonEnd.topicId())) {
+            startOffset = record.offset() + 1;
+            continueSearch();
+        } else if (divergence.mayReuseEpochs()) {
+            operation = new OriginComparison(
+                    scope.context(), origin, record, header, position -> narrowRange(record, header, position));
+        } else {
+            narrowRange(
+                    record,
+                    header,
+                    Optional.of(header.getNextPosition())
+                            .filter(position -> position.leaderEpoch()
+                                    <= divergence.reported().leaderEpoch()));
+        }
+    }
+
+    /** {@code commonPosition} follows the record, and is absent if the origin lost it. */
+    private void narrowRange(LogRecord record, OriginHeader header, Optional<OriginPosition> commonPosition) {
+        if (commonPosition.isPresent()) {
+            commonEnd = commonPosition.get();
+            startOffset = record.offset() + 1;
+        } else {
+            firstLostOffset = Math.min(firstLostOffset, header.offset());
+            endOffset = probeOffset;
+        }
+        continueSearch();
+    }
+}

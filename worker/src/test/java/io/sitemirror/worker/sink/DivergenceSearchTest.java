@@ -1,0 +1,91 @@
+package io.sitemirror.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.status.Problem;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The copy must hold each record that was in the origin's log while the sink ran, once and in that order. */
+class DivergenceSearchTest {
+    private final SinkFixture fixture = new SinkFixture(new Random(1), 1, 1);
+    private final Set<ByteBuffer> expectedValues = new LinkedHashSet<>();
+    private int valueCount;
+
+    @ParameterizedTest
+    @CsvSource({
+        "50, 50, 20, false",
+        "50, 50, 20, true",
+        "0, 9, 3, false",
+        "1, 2, 40, false",
+        "7, 1, 40, true",
+        "33, 0, 1, false"
+    })
+    void copiesTheRecordsThatASecondUncleanElectionRestores(
+            int commonCount, int restoredCount, int lostCount, boolean restoredWereCopied) {
+        appendRecords(commonCount + restoredCount);
+        List<OriginRecord> firstHistory = List.copyOf(fixture.origin.getRecords(0));
+        if (restoredWereCopied) {
+            copyWithNewWorker();
+        }
+        fixture.origin.replaceLog(0, firstHistory.subList(0, commonCount), 4);
+        appendRecords(lostCount);
+        copyWithNewWorker();
+
+        fixture.origin.replaceLog(0, firstHistory, 5);
+        appendRecords(5);
+        copyWithNewWorker();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 30, 100", "40, 30, 10", "40, 30, 0", "0, 3, 9", "1, 1, 1", "90, 1, 3"})
+    void comparesRecordsWhenARestoredOriginReusesLeaderEpochs(int commonCount, int lostCountPerEpoch, int newCount) {
+        appendRecords(commonCount);
+        List<OriginRecord> snapshot = List.copyOf(fixture.origin.getRecords(0));
+        for (int leaderEpoch : List.of(4, 5)) {
+            fixture.origin.replaceLog(0, fixture.origin.getRecords(0), leaderEpoch);
+            appendRecords(lostCountPerEpoch);
+        }
+        List<OriginRecord> lostHistory = List.copyOf(fixture.origin.getRecords(0));
+        copyWithNewWorker();
+
+        fixture.origin.replaceLog(0, snapshot, 4);
+        appendRecords(newCount);
+        copyWithNewWorker();
+        appendRecords(2);
+        copyWithNewWorker();
+
+        assertThat(fixture.problems.getProblems())
+                .extracting(Problem::cause)
+                .singleElement()
+                .asString()
+                .contains(" to " + lostHistory.get(lostHistory.size() - 1).offset() + ".");
+    }
+
+    private void appendRecords(int count) {
+        for (int index = 0; index < count; index++) {
+            fixture.origin.appendRecord(
+                    0,
+                    fixture.simulation.getCurrentTimeMillis(),
+                    null,
+                    ByteBuffer.allocate(Integer.BYTES).putInt(0, valueCount++));
+        }
+    }
+
+    private void copyWithNewWorker() {
+        fixture.origin.getRecords(0).forEach(record -> expectedValues.add(record.value()));
+        fixture.startOwner();
+        fixture.advanceMillis(20_000);
+        assertThat(fixture.getLog(0).getRecordHistory())
+                .filteredOn(record -> record.headers().length > 0)
+                .extracting(record -> record.value().getInt(record.value().position()))
+                .containsExactlyElementsOf(
+                        expectedValues.stream().map(value -> value.getInt(0)).toList());
+    }
+}
