@@ -1,0 +1,63 @@
+package io.sitemirror.testbed.chaos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sitemirror.testbed.TestbedMain;
+import io.sitemirror.testbed.checker.ViolationKind;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A short run of {@code chaos}. Bounds on time and rate need idle cores, so only the command itself checks them. */
+class ChaosIT {
+    private static final List<String> KINDS = List.of(
+            "kill-worker",
+            "pause-worker",
+            "isolate-worker",
+            "kill-all-workers",
+            "pause-budget-leader",
+            "pause-coordinator",
+            "empty-disk",
+            "one-way-link",
+            "dark-site");
+
+    private static final Set<ViolationKind> TIMING_VIOLATIONS = Set.of(
+            ViolationKind.WRITE_BLOCKED,
+            ViolationKind.CHECKPOINT_TOO_OLD,
+            ViolationKind.REPEATS_BEYOND_CHECKPOINT,
+            ViolationKind.BUDGET_EXCEEDED);
+
+    @Test
+    void copiesEachRecordOnceAndSkipsNoPositionUnderFaults() throws IOException {
+        StringWriter output = new StringWriter();
+        String arguments =
+                "chaos --seed 4 --rate 30 --partitions 6 --groups 30 --workers 2 --keep-going --json --dir target/chaos --kinds "
+                        + String.join(",", KINDS);
+
+        TestbedMain.createCommandLine().setOut(new PrintWriter(output)).execute(arguments.split(" "));
+
+        JsonNode report = new ObjectMapper().readTree(output.toString());
+        assertThat(report.path("fault_count").asInt())
+                .as("fault_count in %s", report)
+                .isEqualTo(KINDS.size());
+        assertThat(report.has("error")).as("error in %s", report).isFalse();
+        assertThat(report.findValues("violations").stream()
+                        .flatMap(counts -> counts.properties().stream())
+                        .map(count -> ViolationKind.valueOf(count.getKey())))
+                .as("violations in %s", report)
+                .isSubsetOf(TIMING_VIOLATIONS);
+        assertThat(report.required("outstanding_count").asLong())
+                .as("outstanding_count in %s", report)
+                .isZero();
+        for (String promise : List.of("P2", "P3", "P4", "P7")) {
+            assertThat(report.at("/promises/" + promise + "/outcome").asText())
+                    .as(promise)
+                    .isEqualTo("held");
+        }
+    }
+}
