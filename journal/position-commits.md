@@ -26,7 +26,7 @@ these are the three rounds after two warm-up rounds. The machine was heavily ove
 
 Transactions were chosen for correctness. At the `bixby` load, 50 shards with a 300 ms cycle have about 16 groups each,
 so they cost three to four times what plain commits would, before the state records. The fixed part is about 3.5 ms per
-transaction. A longer gap between transactions would trade age for broker CPU; that was not tried.
+transaction. A longer gap between transactions would trade age for broker CPU; the interval is now 0.6 s.
 
 ## Failures
 
@@ -53,4 +53,4 @@ transaction. A longer gap between transactions would trade age for broker CPU; t
 
 The first run used 0.21 Mbit/s (0.14 with idle groups) and 0.40 worker cores per site (0.20 idle). The cause of the
 second was not isolated. In the one full-load run, at a load average near 100, copies lagged by over two minutes and the
-checker's checkpoint age kept rising after the backlog had drained. That is unexplained too.
+checker's checkpoint age kept rising after the backlog had drained. [position-speed.md](position-speed.md) has the causes.

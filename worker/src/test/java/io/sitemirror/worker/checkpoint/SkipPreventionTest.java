@@ -7,6 +7,7 @@ import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +164,21 @@ class SkipPreventionTest extends PositionScenario {
         assertThat(east.coordinator.fetchOffset(GROUP, partition))
                 .extracting(GroupRecord.OffsetCommit::offset)
                 .isEqualTo(east.getShift(ORIGIN));
+    }
+
+    @Test
+    void doesNotSeedATopicOfWhichTheGroupReadsASmallPart() {
+        mesh.sites.forEach(site -> site.setPartitionCount(30));
+        for (int index = 1; index < 10; index++) {
+            north.coordinator.commitOffset(
+                    GROUP, new TopicPartition(north.getPartition(ORIGIN).topic(), index), new OffsetAndMetadata(5));
+        }
+        mesh.advanceSeconds(3);
+        String topic = east.getPartition(ORIGIN).topic();
+        assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition(topic, 9)))
+                .isNotNull();
+        assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition(topic, 10)))
+                .isNull();
     }
 
     @Test
