@@ -31,7 +31,8 @@ latency, up to 128 connections, and uses one transaction.
 - Twice the workers did not halve their CPU: 1.4-1.8 cores each with three, 1.0-1.5 with six. Every worker fetches from and
   produces to every broker, so the cost follows the request count, which is workers times brokers.
 
-Not resolved in that run:
+Not resolved in that run. From its restart of all workers on, seeds for `assign()` groups also multiplied the positions by 3.7,
+which `c36993f` corrected.
 
 | Event | Checkpoint age | Evidence |
 |---|---|---|
