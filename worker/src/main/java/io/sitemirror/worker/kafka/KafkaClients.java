@@ -4,6 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Creates clients for one site from its pass-through properties. The caller closes them. */
 public final class KafkaClients {
@@ -32,6 +36,19 @@ public final class KafkaClients {
 
     public Admin createAdmin(String name) {
         return Admin.create(createProperties(name));
+    }
+
+    /** Returns a consumer without a group, which creates no topic and resets its position to the log start. */
+    public KafkaConsumer<byte[], byte[]> createConsumer(
+            String name, IsolationLevel isolation, Map<String, ?> overrides) {
+        Map<String, Object> properties = createProperties(name);
+        properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
+        properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
+        properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        properties.putAll(overrides);
+        return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
     /** Starts a thread named {@code name} with its own broker connections. */

@@ -1,7 +1,8 @@
 package io.sitemirror.worker.kafka;
 
 import io.sitemirror.worker.runtime.Cancellable;
-import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.runtime.DaemonThreads;
+import io.sitemirror.worker.runtime.SystemClockScheduler;
 import io.sitemirror.worker.runtime.TimerQueue;
 import java.time.Duration;
 import java.util.Map;
@@ -13,7 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  *
  * <p>An exception from a task or callback is a bug: it ends the thread and reaches the uncaught exception handler.
  */
-public final class KafkaEventLoop implements Scheduler, AutoCloseable {
+public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable {
     private static final long MAX_POLL_TIMEOUT_NANOS = 1_000_000_000;
     private static final int MAX_TASKS_PER_POLL = 256;
     private static final long CLOSE_TIMEOUT_MS = 5_000;
@@ -27,8 +28,7 @@ public final class KafkaEventLoop implements Scheduler, AutoCloseable {
 
     KafkaEventLoop(String name, Map<String, Object> clientProperties) {
         brokerClient = new BrokerClient(clientProperties, tasks::add);
-        thread = new Thread(this::run, name);
-        thread.setDaemon(true);
+        thread = DaemonThreads.createThread(name, this::run);
     }
 
     void start() {
@@ -46,16 +46,6 @@ public final class KafkaEventLoop implements Scheduler, AutoCloseable {
         if (polling) {
             brokerClient.wakeUp();
         }
-    }
-
-    @Override
-    public long getNanoTime() {
-        return System.nanoTime();
-    }
-
-    @Override
-    public long getCurrentTimeMillis() {
-        return System.currentTimeMillis();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static io.sitemirror.worker.topic.TopicAdmin.getResult;
 
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.topic.TopicAdmin;
+import io.sitemirror.worker.topic.TopicConsumers;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -37,10 +38,12 @@ final class BrokerTargetCluster implements TargetCluster {
 
     private final Admin admin;
     private final TopicAdmin topics;
+    private final TopicConsumers consumers;
 
     BrokerTargetCluster(Admin admin, KafkaClients clients) {
         this.admin = admin;
         topics = new TopicAdmin(admin, clients);
+        consumers = new TopicConsumers(clients);
     }
 
     @Override
@@ -117,7 +120,7 @@ final class BrokerTargetCluster implements TargetCluster {
         }
         StoredProgress progress = new StoredProgress(originSite);
         KafkaConsumer<byte[], byte[]> consumer =
-                topics.createConsumer(List.copyOf(offsets.keySet()), IsolationLevel.READ_COMMITTED);
+                consumers.createConsumer(List.copyOf(offsets.keySet()), IsolationLevel.READ_COMMITTED);
         try {
             long progressNanos = System.nanoTime();
 
@@ -134,7 +137,7 @@ final class BrokerTargetCluster implements TargetCluster {
             }
             return progress;
         } finally {
-            TopicAdmin.closeConsumer(consumer);
+            TopicConsumers.closeConsumer(consumer);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.preflight;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.topic.InternalTopics;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 /** Checks the principal's ACLs through authorized operations and requests that change nothing. */
 final class PermissionCheck {
 
-    private static final String OFFSETS_TOPIC = "__consumer_offsets";
+    private static final String OFFSETS_TOPIC = GroupRecord.TOPIC;
     private static final String PROBE_NAME = "permission-check";
 
     private final Map<String, List<String>> resourcesByMissingPermission = new TreeMap<>();

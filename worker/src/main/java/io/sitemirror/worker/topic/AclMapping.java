@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic;
 
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.NameFilter;
 import java.util.List;
 import java.util.NavigableSet;
@@ -52,9 +53,12 @@ final class AclMapping {
             return pattern;
         }
         return isWildcard(pattern)
-                ? new ResourcePattern(ResourceType.TOPIC, TopicNames.getRemoteName(origin, ""), PatternType.PREFIXED)
+                ? new ResourcePattern(
+                        ResourceType.TOPIC, OriginPartition.getRemoteTopicName(origin, ""), PatternType.PREFIXED)
                 : new ResourcePattern(
-                        ResourceType.TOPIC, TopicNames.getRemoteName(origin, pattern.name()), pattern.patternType());
+                        ResourceType.TOPIC,
+                        OriginPartition.getRemoteTopicName(origin, pattern.name()),
+                        pattern.patternType());
     }
 
     private static List<AclOperation> getReadOperations(AclBinding acl) {

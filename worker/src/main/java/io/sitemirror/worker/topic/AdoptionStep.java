@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic;
 
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.topic.CatalogEntry.Adoption;
 import io.sitemirror.worker.topic.CatalogEntry.Local;
 import io.sitemirror.worker.topic.CopyAdopter.Adopted;
@@ -22,7 +23,7 @@ record AdoptionStep(ReconcilerContext context, CopyAdopter adopter) {
     Set<String> adoptCopies(CatalogState state, List<OriginTopic> origins) {
         Map<String, List<Candidate>> candidatesBySite = new HashMap<>();
         for (OriginTopic origin : origins) {
-            String name = TopicNames.getRemoteName(origin.site(), origin.name());
+            String name = OriginPartition.getRemoteTopicName(origin.site(), origin.name());
             Local local = state.getLocal(name);
             if (local == null || state.findAdoption(name, local.topicId()) == null) {
                 candidatesBySite

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic;
 
+import io.sitemirror.worker.runtime.DaemonThreads;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -15,11 +16,7 @@ public final class BackgroundThread implements AutoCloseable {
     private final ExecutorService executor;
 
     public BackgroundThread(String name) {
-        executor = Executors.newSingleThreadExecutor(task -> {
-            Thread thread = new Thread(task, name);
-            thread.setDaemon(true);
-            return thread;
-        });
+        executor = Executors.newSingleThreadExecutor(task -> DaemonThreads.createThread(name, task));
     }
 
     /** Starts the thread. An exception other than a {@link KafkaException} reaches the uncaught exception handler. */

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic;
 
+import io.sitemirror.client.OriginPartition;
 import java.util.Base64;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
@@ -63,7 +64,7 @@ sealed interface CatalogEntry {
                 OriginTopic origin, Uuid topicId, int partitionCount, int maxMessageBytes, boolean exported) {
             return new Copy(new RemoteTopic(
                     origin,
-                    TopicNames.getRemoteName(origin.site(), origin.name()),
+                    OriginPartition.getRemoteTopicName(origin.site(), origin.name()),
                     topicId,
                     partitionCount,
                     maxMessageBytes,

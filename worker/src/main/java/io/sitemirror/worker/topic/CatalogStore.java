@@ -28,6 +28,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
@@ -59,6 +60,7 @@ public final class CatalogStore implements SiteRegistry, AutoCloseable {
     private final String site;
     private final ObservableValue<MirrorConfig> config;
     private final TopicAdmin admin;
+    private final TopicConsumers consumers;
     private final CatalogLog log;
     private final ProblemRegistry problems;
     private volatile CatalogState state = CatalogState.EMPTY;
@@ -77,6 +79,7 @@ public final class CatalogStore implements SiteRegistry, AutoCloseable {
         this.config = config;
         this.admin = new TopicAdmin(admin, clients);
         this.problems = problems;
+        consumers = new TopicConsumers(clients);
         log = new CatalogLog(clients);
     }
 
@@ -153,7 +156,8 @@ public final class CatalogStore implements SiteRegistry, AutoCloseable {
 
     private void followTopic(Uuid topicId) {
         TopicLossDetector lossDetector = new TopicLossDetector(() -> admin.describeTopic(CatalogLog.TOPIC), topicId);
-        KafkaConsumer<byte[], byte[]> consumer = admin.createConsumer(List.of(CatalogLog.PARTITION));
+        KafkaConsumer<byte[], byte[]> consumer =
+                consumers.createConsumer(List.of(CatalogLog.PARTITION), IsolationLevel.READ_UNCOMMITTED);
         try {
             long endOffset = Collections.max(
                     consumer.endOffsets(List.of(CatalogLog.PARTITION)).values());
@@ -174,7 +178,7 @@ public final class CatalogStore implements SiteRegistry, AutoCloseable {
             }
             Thread.currentThread().interrupt();
         } finally {
-            TopicAdmin.closeConsumer(consumer);
+            TopicConsumers.closeConsumer(consumer);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic;
 
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.topic.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.CatalogEntry.Local;
@@ -103,7 +104,7 @@ final class CopyReconciler {
                 .forEach(siteExports -> siteExports.topics().values().stream()
                         .filter(this::isAccepted)
                         .forEach(origin -> expectedCopies.put(
-                                TopicNames.getRemoteName(origin.site(), origin.name()),
+                                OriginPartition.getRemoteTopicName(origin.site(), origin.name()),
                                 new ExpectedCopy(origin, true))));
         for (Copy copy : state.getEntries(Copy.class)) {
             OriginTopic origin = copy.topic().origin();

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.topic;
 
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.util.HashMap;
@@ -75,16 +76,13 @@ public final class InternalTopics implements AutoCloseable {
     public CompletableFuture<TopicDescription> ensureUnprefixedTopic(
             String name, int partitionCount, Map<String, String> extraConfigs) {
         CompletableFuture<TopicDescription> result = new CompletableFuture<>();
-        Thread thread = new Thread(
-                () -> {
-                    try {
-                        describeOrCreate(name, partitionCount, extraConfigs, result);
-                    } catch (InterruptedException e) {
-                        Thread.currentThread().interrupt();
-                    }
-                },
-                "create-" + name);
-        thread.setDaemon(true);
+        Thread thread = DaemonThreads.createThread("create-" + name, () -> {
+            try {
+                describeOrCreate(name, partitionCount, extraConfigs, result);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        });
         thread.start();
         return result;
     }

@@ -1,9 +1,8 @@
 package io.sitemirror.worker.topic;
 
-import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.coordination.GroupMembership;
 import io.sitemirror.worker.kafka.KafkaClients;
-import java.time.Duration;
+import io.sitemirror.worker.kafka.group.GroupRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,11 +27,6 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -40,8 +34,6 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
  * Blocking topic operations on the local cluster, which throw {@link KafkaException}. Batch operations pass the failure
@@ -50,15 +42,13 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 public final class TopicAdmin {
     private static final int MAX_TOPICS_PER_REQUEST = 300;
     private static final int DESCRIBE_TIMEOUT_MS = 5_000;
-    private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration INSPECTION_POLL_TIMEOUT = Duration.ofMillis(100);
 
     private final Admin admin;
-    private final KafkaClients clients;
+    private final TopicConsumers consumers;
 
     public TopicAdmin(Admin admin, KafkaClients clients) {
         this.admin = admin;
-        this.clients = clients;
+        consumers = new TopicConsumers(clients);
     }
 
     /** Waits for {@code future} and rethrows its failure as a {@link KafkaException}. */
@@ -75,7 +65,7 @@ public final class TopicAdmin {
     /** Describes {@code __consumer_offsets}, after a coordinator lookup that makes a new cluster create it. */
     static TopicDescription describeOffsetsTopic(Admin admin) {
         getResult(admin.listConsumerGroupOffsets(GroupMembership.GROUP_ID).all());
-        return getResult(describeTopic(admin, "__consumer_offsets"));
+        return getResult(describeTopic(admin, GroupRecord.TOPIC));
     }
 
     static Future<TopicDescription> describeTopic(Admin admin, String name) {
@@ -179,72 +169,15 @@ public final class TopicAdmin {
         List<TopicPartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> new TopicPartition(name, index))
                 .toList();
-        Map<TopicPartition, Long> uninspected = new HashMap<>();
+        Map<TopicPartition, Long> endOffsets = new HashMap<>();
         getResult(admin.listOffsets(
                                 partitions.stream()
                                         .collect(Collectors.toMap(
                                                 partition -> partition, partition -> OffsetSpec.latest())),
                                 new ListOffsetsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
                         .all())
-                .forEach((partition, end) -> uninspected.put(partition, end.offset()));
-        if (uninspected.values().stream().allMatch(endOffset -> endOffset == 0)) {
-            return false;
-        }
-        KafkaConsumer<byte[], byte[]> consumer = createConsumer(partitions);
-        try {
-            long deadlineNanos = System.nanoTime() + INSPECTION_TIMEOUT.toNanos();
-            while (true) {
-                uninspected
-                        .entrySet()
-                        .removeIf(end -> consumer.position(end.getKey(), INSPECTION_TIMEOUT) >= end.getValue());
-                if (uninspected.isEmpty()) {
-                    return false;
-                }
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    throw new TimeoutException("Cannot read the first record of every partition");
-                }
-                ConsumerRecords<byte[], byte[]> records = consumer.poll(INSPECTION_POLL_TIMEOUT);
-                for (TopicPartition partition : records.partitions()) {
-                    if (records.records(partition).get(0).headers().lastHeader(OriginHeader.KEY) == null) {
-                        return true;
-                    }
-                    uninspected.remove(partition);
-                    deadlineNanos = System.nanoTime() + INSPECTION_TIMEOUT.toNanos();
-                }
-                consumer.pause(records.partitions());
-            }
-        } finally {
-            closeConsumer(consumer);
-        }
-    }
-
-    /** Returns a consumer without a group that reads {@code partitions} from their start. */
-    KafkaConsumer<byte[], byte[]> createConsumer(List<TopicPartition> partitions) {
-        return createConsumer(partitions, IsolationLevel.READ_UNCOMMITTED);
-    }
-
-    public KafkaConsumer<byte[], byte[]> createConsumer(List<TopicPartition> partitions, IsolationLevel isolation) {
-        Map<String, Object> properties =
-                clients.createProperties(Thread.currentThread().getName());
-        properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
-        properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
-        properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
-        properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-        properties.put(ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
-        properties.put(ConsumerConfig.METRIC_REPORTER_CLASSES_CONFIG, "");
-        KafkaConsumer<byte[], byte[]> consumer =
-                new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-        consumer.assign(partitions);
-        return consumer;
-    }
-
-    /** Closes {@code consumer} without waiting for its pending fetch, also on an interrupted thread. */
-    public static void closeConsumer(KafkaConsumer<?, ?> consumer) {
-        boolean interrupted = Thread.interrupted();
-        consumer.close(CloseOptions.timeout(Duration.ZERO));
-        if (interrupted) {
-            Thread.currentThread().interrupt();
-        }
+                .forEach((partition, end) -> endOffsets.put(partition, end.offset()));
+        return consumers.startsWithForeignRecord(endOffsets);
     }
 
     private static <T> Map<String, T> sendInBatches(

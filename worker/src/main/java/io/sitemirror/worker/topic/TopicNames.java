@@ -1,6 +1,8 @@
 package io.sitemirror.worker.topic;
 
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.kafka.group.GroupRecord;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -12,7 +14,7 @@ public final class TopicNames {
     private static final Pattern MIRROR_MAKER_STATE_TOPIC =
             Pattern.compile("mm2-(offsets|status|configs|offset-syncs)\\W.*internal|.*\\.checkpoints\\.internal");
     private static final Set<String> KAFKA_INTERNAL_TOPICS =
-            Set.of("__consumer_offsets", "__transaction_state", "__share_group_state", "__remote_log_metadata");
+            Set.of(GroupRecord.TOPIC, "__transaction_state", "__share_group_state", "__remote_log_metadata");
 
     /**
      * Why a topic is not mirrored.
@@ -22,11 +24,6 @@ public final class TopicNames {
     public record Exclusion(String reason, boolean intended) {}
 
     private TopicNames() {}
-
-    /** Returns the name that the copies of a topic have at all other sites. */
-    public static String getRemoteName(String originSite, String originTopic) {
-        return originSite + "." + originTopic;
-    }
 
     /** Returns why the topic {@code name} of {@code site} is not mirrored. The origin and the target both apply this. */
     public static Optional<Exclusion> findExclusion(MirrorConfig config, String site, String name) {
@@ -48,7 +45,7 @@ public final class TopicNames {
             return Optional.of(
                     new Exclusion("its name is reserved for a copy from site " + prefix, name.endsWith(".heartbeats")));
         }
-        if (getRemoteName(site, name).length() > MAX_NAME_LENGTH) {
+        if (OriginPartition.getRemoteTopicName(site, name).length() > MAX_NAME_LENGTH) {
             return Optional.of(new Exclusion(
                     "with the prefix '" + site + ".' its name exceeds " + MAX_NAME_LENGTH + " characters", false));
         }

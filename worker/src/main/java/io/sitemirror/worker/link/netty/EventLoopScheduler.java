@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.runtime.SystemClockScheduler;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A Netty event loop as a {@link Scheduler}. Tasks submitted after its shutdown are dropped. */
-record EventLoopScheduler(EventLoop eventLoop) implements Scheduler {
+record EventLoopScheduler(EventLoop eventLoop) implements SystemClockScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoopScheduler.class);
 
     /** Submits {@code task}, and returns false if the event loop has shut down. */
@@ -27,16 +28,6 @@ record EventLoopScheduler(EventLoop eventLoop) implements Scheduler {
     @Override
     public void execute(Runnable task) {
         tryExecute(task);
-    }
-
-    @Override
-    public long getNanoTime() {
-        return System.nanoTime();
-    }
-
-    @Override
-    public long getCurrentTimeMillis() {
-        return System.currentTimeMillis();
     }
 
     @Override
