@@ -2,9 +2,9 @@ package io.sitemirror.worker.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.TestTopics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
@@ -58,8 +57,7 @@ class BrokerTransactionClientIT {
     private TopicPartition createPartition(String topic) throws Exception {
         TopicPartition partition = new TopicPartition(topic, 0);
         try (Admin admin = kafka.createAdmin()) {
-            admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
-            await().until(() -> admin.listTopics().names().get().contains(topic));
+            TestTopics.createTopicAndWait(admin, topic, 1);
         }
         return partition;
     }

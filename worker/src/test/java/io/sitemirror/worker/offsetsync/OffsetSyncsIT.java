@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import static io.sitemirror.worker.testing.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,6 +15,7 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.testing.TestTopics;
 import io.sitemirror.worker.topic.InternalTopics;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -154,13 +155,8 @@ class OffsetSyncsIT {
                 problems);
     }
 
-    private TopicIdPartition createTopic(String name) throws Exception {
-        return new TopicIdPartition(
-                admin.createTopics(List.of(new NewTopic(name, 1, (short) 1)))
-                        .topicId(name)
-                        .get(),
-                0,
-                name);
+    private TopicIdPartition createTopic(String name) {
+        return TestTopics.createTopic(admin, name, 1);
     }
 
     /** Appends records whose headers show an origin with a marker after every record. */
@@ -184,10 +180,8 @@ class OffsetSyncsIT {
     }
 
     private <T> void awaitResult(Supplier<T> query, T expected) {
-        await().atMost(TIMEOUT)
-                .pollInterval(Duration.ofMillis(10))
-                .untilAsserted(() -> assertThat(CompletableFuture.supplyAsync(query, eventLoop)
-                                .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
-                        .isEqualTo(expected));
+        waitUntil(() -> assertThat(
+                        CompletableFuture.supplyAsync(query, eventLoop).get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                .isEqualTo(expected));
     }
 }

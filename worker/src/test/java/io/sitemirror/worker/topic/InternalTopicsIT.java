@@ -7,10 +7,10 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.testing.TestTopics;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +22,7 @@ class InternalTopicsIT {
         try (Admin admin = EmbeddedKafka.getShared().createAdmin();
                 InternalTopics topics = new InternalTopics(
                         admin, new ObservableValue<>(TestConfigs.createThreeSites("")), new ProblemRegistry())) {
-            admin.createTopics(List.of(new NewTopic(name, 1, (short) 1))).all().get();
+            TestTopics.createTopic(admin, name, 1);
 
             assertThat(topics.ensureTopic(name, 2, Map.of())).succeedsWithin(ReconcilerFixture.TIMEOUT);
 

@@ -13,13 +13,13 @@ import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.testing.TestTopics;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
@@ -95,8 +95,7 @@ final class ReconcilerFixture implements AutoCloseable {
     }
 
     Uuid createTopic(String name, int partitionCount) {
-        return TopicAdmin.getResult(admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
-                .topicId(name));
+        return TestTopics.createTopic(admin, name, partitionCount).topicId();
     }
 
     void deleteTopic(String name) {

@@ -1,6 +1,6 @@
 package io.sitemirror.worker.kafka.fetch;
 
-import static io.sitemirror.worker.kafka.fetch.LogReaderFixture.waitUntil;
+import static io.sitemirror.worker.testing.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogReaderFixture.RecordingCursor;

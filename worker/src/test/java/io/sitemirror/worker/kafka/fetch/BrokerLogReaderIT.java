@@ -2,7 +2,7 @@ package io.sitemirror.worker.kafka.fetch;
 
 import static io.sitemirror.worker.kafka.fetch.LogReaderFixture.TIMEOUT;
 import static io.sitemirror.worker.kafka.fetch.LogReaderFixture.sendValues;
-import static io.sitemirror.worker.kafka.fetch.LogReaderFixture.waitUntil;
+import static io.sitemirror.worker.testing.Waits.waitUntil;
 import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 import static org.assertj.core.api.Assertions.assertThat;

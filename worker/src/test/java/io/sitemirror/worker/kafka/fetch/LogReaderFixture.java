@@ -1,12 +1,13 @@
 package io.sitemirror.worker.kafka.fetch;
 
+import static io.sitemirror.worker.testing.Waits.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.TestTopics;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,6 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.awaitility.core.ThrowingRunnable;
 
 /** A reader, an admin client and a producer for one embedded cluster. */
 final class LogReaderFixture implements AutoCloseable {
@@ -45,10 +45,6 @@ final class LogReaderFixture implements AutoCloseable {
         eventLoop = new KafkaClients(kafka.getClientProperties()).startEventLoop("reader-test");
         reader = new BrokerLogReader(eventLoop, Duration.ofMillis(5));
         producer = createProducer(Map.of());
-    }
-
-    static void waitUntil(ThrowingRunnable assertion) {
-        await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).untilAsserted(assertion);
     }
 
     static void sendValues(Producer<String, String> producer, TopicIdPartition partition, String... values) {
@@ -76,8 +72,7 @@ final class LogReaderFixture implements AutoCloseable {
     }
 
     TopicIdPartition createTopic(NewTopic topic) throws Exception {
-        return new TopicIdPartition(
-                admin.createTopics(List.of(topic)).topicId(topic.name()).get(), 0, topic.name());
+        return TestTopics.createTopic(admin, topic);
     }
 
     <T> T callOnLoop(Supplier<T> task) {

@@ -16,6 +16,7 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.testing.TestTopics;
 import io.sitemirror.worker.topic.InternalTopics;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -30,7 +31,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
@@ -59,10 +59,7 @@ class BrokerGroupWriterIT {
 
     @BeforeEach
     void createTopic() throws Exception {
-        admin.createTopics(List.of(new NewTopic(partition.topic(), 2, (short) 1)))
-                .all()
-                .get();
-        await().atMost(TIMEOUT).until(() -> admin.listTopics().names().get().contains(partition.topic()));
+        TestTopics.createTopicAndWait(admin, partition.topic(), 2);
     }
 
     @AfterEach

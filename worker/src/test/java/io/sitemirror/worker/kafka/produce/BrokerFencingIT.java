@@ -7,15 +7,14 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
 import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.TestTopics;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicIdPartition;
-import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterEach;
 
 class BrokerFencingIT extends FencingContract {
@@ -30,14 +29,12 @@ class BrokerFencingIT extends FencingContract {
     @Override
     Clients createPartition(String topic) throws Exception {
         try (Admin admin = kafka.createAdmin()) {
-            Uuid topicId = admin.createTopics(
-                            List.of(new NewTopic(topic, 1, (short) 1).configs(Map.of("retention.ms", "-1"))))
-                    .topicId(topic)
-                    .get();
+            TopicIdPartition partition = TestTopics.createTopic(
+                    admin, new NewTopic(topic, 1, (short) 1).configs(Map.of("retention.ms", "-1")));
             return CompletableFuture.supplyAsync(
                             () -> new Clients(
                                     eventLoop,
-                                    new TopicIdPartition(topicId, 0, topic),
+                                    partition,
                                     new BrokerProduceClient(eventLoop),
                                     new BrokerTransactionClient(eventLoop),
                                     new BrokerLogReader(eventLoop, Duration.ofMillis(10))),

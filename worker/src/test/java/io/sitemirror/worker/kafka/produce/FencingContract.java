@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
@@ -143,22 +142,9 @@ abstract class FencingContract {
     private Object append(ProducerIdentity producer, int sequence, long timestamp) {
         return call(result -> clients.producer()
                 .createAppender(clients.partition())
-                .append(createBatch(producer, sequence, timestamp), new AppendListener() {
-                    @Override
-                    public void onAppended(long baseOffset) {
-                        result.complete(baseOffset);
-                    }
-
-                    @Override
-                    public void onRejected(KafkaException error) {
-                        result.complete(error);
-                    }
-
-                    @Override
-                    public void onOutcomeUnknown(KafkaException error) {
-                        result.completeExceptionally(error);
-                    }
-                }));
+                .append(
+                        createBatch(producer, sequence, timestamp),
+                        new CompletingListener(result, result::completeExceptionally)));
     }
 
     private static ProduceBatch createBatch(ProducerIdentity producer, int sequence, long timestamp) {

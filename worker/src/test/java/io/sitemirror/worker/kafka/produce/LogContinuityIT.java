@@ -7,19 +7,17 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.TestTopics;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import kafka.server.BrokerServer;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -35,9 +33,7 @@ class LogContinuityIT {
         try (EmbeddedKafka kafka = new EmbeddedKafka(1, Map.of());
                 Admin admin = kafka.createAdmin();
                 KafkaEventLoop eventLoop = new KafkaClients(kafka.getClientProperties()).startEventLoop("continuity")) {
-            Uuid topicId = admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1)))
-                    .topicId(PARTITION.topic())
-                    .get();
+            Uuid topicId = TestTopics.createTopic(admin, PARTITION.topic(), 1).topicId();
             StaleAppender appender = new StaleAppender(
                     eventLoop,
                     new ProduceQueue(eventLoop, 0, false),
@@ -82,23 +78,8 @@ class LogContinuityIT {
                     new ProduceBatch.Builder(new ProducerIdentity("", 7, (short) 0), sequence, "none", 100);
             batch.addRecord(System.currentTimeMillis(), null, null, new Header[0]);
             CompletableFuture<Object> result = new CompletableFuture<>();
-            eventLoop.execute(() ->
-                    queue.add(new ProduceQueue.Append(partition, 0, continuity, batch.build(), new AppendListener() {
-                        @Override
-                        public void onAppended(long baseOffset) {
-                            result.complete(baseOffset);
-                        }
-
-                        @Override
-                        public void onRejected(KafkaException error) {
-                            result.complete(error);
-                        }
-
-                        @Override
-                        public void onOutcomeUnknown(KafkaException error) {
-                            result.complete(error);
-                        }
-                    })));
+            eventLoop.execute(() -> queue.add(new ProduceQueue.Append(
+                    partition, 0, continuity, batch.build(), new CompletingListener(result, result::complete))));
             return result.get(1, TimeUnit.MINUTES);
         }
     }
