@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
+import java.nio.file.Path;
+import java.nio.file.Files;
 
 /**
  * A range of free ports. It keeps the first port bound, so that a concurrent launcher chooses another range until this
@@ -14,7 +16,10 @@ record PortReservation(int basePort, ServerSocket socket) implements AutoCloseab
     /** The ranges end below 32768, where Linux begins to assign the source ports of outgoing connections. */
     private static final int FIRST_RANGE_PORT = 28_000;
 
-    private static final int RANGE_COUNT = 45;
+    /** For hosts that assign source ports from a lower range, one of which could take the port of a stopped process. */
+private static final int FIRST_LOW_RANGE_PORT = 10_000;
+
+private static final int RANGE_COUNT = 45;
     private static final int RANGE_SPACING = 100;
 
     static PortReservation reservePorts(TestbedOptions options) {
@@ -23,7 +28,7 @@ record PortReservation(int basePort, ServerSocket socket) implements AutoCloseab
         for (int attempt = 1; ; attempt++) {
             int basePort = options.basePort() != 0
                     ? options.basePort()
-                    : FIRST_RANGE_PORT + (firstIndex + attempt) % RANGE_COUNT * RANGE_SPACING;
+                    : findFirstRangePort() + (firstIndex + attempt) % RANGE_COUNT * RANGE_SPACING;
             try {
                 return reserveRange(basePort, portCount);
             } catch (IOException e) {
@@ -37,7 +42,15 @@ record PortReservation(int basePort, ServerSocket socket) implements AutoCloseab
         }
     }
 
-    private static PortReservation reserveRange(int basePort, int portCount) throws IOException {
+    private static int findFirstRangePort() {
+ try {
+  String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).get(0);
+  int firstSourcePort = Integer.parseInt(range.replaceFirst("\\s.*", ""));
+  return firstSourcePort < FIRST_RANGE_PORT + RANGE_COUNT * RANGE_SPACING ? FIRST_LOW_RANGE_PORT : FIRST_RANGE_PORT;
+ } catch (IOException notLinux) { return FIRST_RANGE_PORT; }
+}
+
+private static PortReservation reserveRange(int basePort, int portCount) throws IOException {
         InetAddress loopback = ShaperConfig.createLoopbackAddress(basePort).getAddress();
         ServerSocket socket = new ServerSocket(basePort, 1, loopback);
         try {
