@@ -4,9 +4,9 @@ import io.sitemirror.testbed.shaper.ShaperConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A range of free ports. It keeps the first port bound, so that a concurrent launcher chooses another range until this
@@ -17,9 +17,9 @@ record PortReservation(int basePort, ServerSocket socket) implements AutoCloseab
     private static final int FIRST_RANGE_PORT = 28_000;
 
     /** For hosts that assign source ports from a lower range, one of which could take the port of a stopped process. */
-private static final int FIRST_LOW_RANGE_PORT = 10_000;
+    private static final int FIRST_LOW_RANGE_PORT = 10_000;
 
-private static final int RANGE_COUNT = 45;
+    private static final int RANGE_COUNT = 45;
     private static final int RANGE_SPACING = 100;
 
     static PortReservation reservePorts(TestbedOptions options) {
@@ -43,14 +43,19 @@ private static final int RANGE_COUNT = 45;
     }
 
     private static int findFirstRangePort() {
- try {
-  String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).get(0);
-  int firstSourcePort = Integer.parseInt(range.replaceFirst("\\s.*", ""));
-  return firstSourcePort < FIRST_RANGE_PORT + RANGE_COUNT * RANGE_SPACING ? FIRST_LOW_RANGE_PORT : FIRST_RANGE_PORT;
- } catch (IOException notLinux) { return FIRST_RANGE_PORT; }
-}
+        try {
+            String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+                    .get(0);
+            int firstSourcePort = Integer.parseInt(range.replaceFirst("\\s.*", ""));
+            return firstSourcePort < FIRST_RANGE_PORT + RANGE_COUNT * RANGE_SPACING
+                    ? FIRST_LOW_RANGE_PORT
+                    : FIRST_RANGE_PORT;
+        } catch (IOException notLinux) {
+            return FIRST_RANGE_PORT;
+        }
+    }
 
-private static PortReservation reserveRange(int basePort, int portCount) throws IOException {
+    private static PortReservation reserveRange(int basePort, int portCount) throws IOException {
         InetAddress loopback = ShaperConfig.createLoopbackAddress(basePort).getAddress();
         ServerSocket socket = new ServerSocket(basePort, 1, loopback);
         try {
