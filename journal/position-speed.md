@@ -41,11 +41,25 @@ were measured only together.
 After 7, the maximum on separate machines was 3.6–4.5 s during a 30-minute backlog. It was still 20–25 s just after the
 link's return and 35 s after a restart of all workers; both runs had the surplus positions of 9.
 
+After 9, from one run each:
+
+| Maximum age | `demo --scale 1` before | After |
+|---|---|---|
+| First positions | 30.5 s | 7.6 s |
+| Link's return, then a worker killed | 30.7 s | 10.5 s |
+| The worker restarted | 42.4 s | 13.5 s |
+
+Other commits lie between the two builds, and the machine was shared. At `--scale 0.25` with three workers, the maximum
+was 4.4 s after SIGKILL, 9.6 s after SIGSTOP and 7.3 s in a rolling restart; `bench positions` had p99 3.3 s and
+max 7.2 s. The targets of 2 s and 5 s are missed.
+
 ## What remains
 
 - **Cold start.** When 20,000 groups first appear on new JVMs, the optimizing compiler took 3 to 6 cores over six
   workers for 20 s, while their position threads got 0.2 to 0.5 together. First positions took 21 to 28 s, also before
   the seeding of 9 existed. With 2,000 groups and spare cores they took 4.4 s.
+- **Handover.** A new worker gets half of a site's shards at once, which stop while it loads them with a cold JVM. The
+  state topic held 284 MB in a run with the surplus positions of 9. Moving a few shards at a time was not tried.
 - **CPU.** The position threads use 0.8 to 0.9 cores per site, and garbage collection more. That is about 18 µs per
   change. Socket calls take 17%, planning 13%, commit requests 10% and state encoding 9%; the rest is spread thinly.
   Each change replaces small objects that old ones refer to, which makes young collections slow. Primitive arrays
