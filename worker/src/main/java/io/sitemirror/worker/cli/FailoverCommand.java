@@ -65,8 +65,8 @@ final class FailoverCommand implements Callable<Integer> {
     private Output output;
 
     static String describeSubscriptionFix(LocalSite site) {
-        return "Subscribe to the pattern (("
-                + String.join("|", site.config().sites().keySet()) + ")\\.)?TOPIC instead of TOPIC.";
+        return "The subscription must be a pattern such as (("
+                + String.join("|", site.config().sites().keySet()) + ")\\.)?TOPIC.";
     }
 
     @Override

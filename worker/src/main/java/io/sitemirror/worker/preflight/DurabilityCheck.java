@@ -54,6 +54,15 @@ final class DurabilityCheck {
                 "An outage of under " + MIN_RETENTION.toHours()
                         + " hours lets retention delete records before they are copied",
                 "Raise retention.ms above the longest outage plus its recovery time.");
+        checkTopics(
+                TopicConfig.DELETE_RETENTION_MS_CONFIG,
+                hasNumber(TopicConfig.DELETE_RETENTION_MS_CONFIG, retentionMs -> retentionMs < MIN_RETENTION.toMillis())
+                        .and(topic -> topics.findConfig(topic, TopicConfig.CLEANUP_POLICY_CONFIG)
+                                .orElse("")
+                                .contains(TopicConfig.CLEANUP_POLICY_COMPACT)),
+                "An outage of under " + MIN_RETENTION.toHours()
+                        + " hours lets compaction remove tombstones before they are copied",
+                "Raise delete.retention.ms above the longest outage plus its recovery time.");
         checkTransactionLog();
     }
 
