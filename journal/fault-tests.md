@@ -47,3 +47,5 @@ reordered or looped record, a skip, or a budget overrun.
 | 5 | transactional | 78 | 50-70 | 75 s | Slow writes |
 
 The violations of P5 and of the write latency in these runs are unexplained. No run has passed 500 faults.
+
+`ChaosIT` is opt-in and has never completed: three attempts on two cores that other work saturated were stopped after 4 to 8 minutes.
