@@ -37,7 +37,10 @@ final class StartHostCommand implements Runnable {
     @Option(names = "--mm2-property", paramLabel = "NAME=VALUE", description = "Override a MirrorMaker 2 property.")
     private Map<String, String> mirrorMakerProperties = new HashMap<>();
 
-    @Option(names = "--jvm-option", paramLabel = "OPTION", description = "Add a JVM option, such as -Xmx2g.")
+    @Option(
+            names = "--jvm-option",
+            paramLabel = "OPTION",
+            description = "Add a JVM option. A smaller heap needs both -Xms and -Xmx.")
     private List<String> jvmOptions = new ArrayList<>();
 
     @Override
