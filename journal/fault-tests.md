@@ -48,4 +48,6 @@ reordered or looped record, a skip, or a budget overrun.
 
 The violations of P5 and of the write latency in these runs are unexplained. No run has passed 500 faults.
 
-`ChaosIT` is opt-in and has never completed: three attempts on two cores that other work saturated were stopped after 4 to 8 minutes.
+`ChaosIT` is opt-in and has never passed. Its one complete run took 548 s on two cores that other work saturated, and violated
+P4 with 118 missing positions and 804 skipped records. In the reported examples, North went dark before its groups' first
+positions had been translated, so the moved consumers reset to `latest`. P2 and P3 held.
