@@ -55,6 +55,18 @@ connection carried 121 MB/s, and each broker also served the checker's two reads
 The series was meant to drain one backlog per step. The first step's live load already equalled the plateau, so the backlog never
 emptied, and the checker timed out with records outstanding. It had reported no gap, duplicate or reordering until then.
 
+## 60 workers per site: handshakes collapse
+
+Each site formed its group of 60, but with a 400 Mbit/s budget no topic crossed Harbor's link in 300 s (`6eadd11`). Workers
+reported `site_unreachable` with "nothing received for 3000 ms", and `budget_lease_missing`.
+
+A worker's reserve is 1% of the budget divided by the workers: 8 kB/s at Harbor and 4 kB/s elsewhere. All 120 remote workers dial
+Harbor's three seeds. One seed had 154 connections, received 67-98 kB/s from them and sent 10-14 kB/s, so handshakes timed out and
+were retried. The equal division assumes that load is spread over the workers, which is false for seeds and for the leader.
+
+Raising the budget to 40 Gbit/s for 30 s did not get the topics across. Not tried: exponential backoff after a handshake
+timeout, a larger reserve for seeds and the leader, and listing every worker as a seed.
+
 ## The test setup
 
 - Freshly started brokers on 2 vCPUs blocked writes for over 10 s at 1,500 records/s. A short warm-up load avoids that.
