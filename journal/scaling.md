@@ -67,6 +67,10 @@ were retried. The equal division assumes that load is spread over the workers, w
 Raising the budget to 40 Gbit/s for 30 s did not get the topics across. Not tried: exponential backoff after a handshake
 timeout, a larger reserve for seeds and the leader, and listing every worker as a seed.
 
+The site's membership also became unstable: Harbor's leader evicted live workers that "send no heartbeats", and reached generation 174
+within seven minutes. That stopped 27 s after the budget was removed by a configuration reload. New topics then crossed the link
+within 11 s, but 2-4% of the copies did not arrive in the remaining 115 s. The cause of that stall is unknown.
+
 ## The test setup
 
 - Freshly started brokers on 2 vCPUs blocked writes for over 10 s at 1,500 records/s. A short warm-up load avoids that.
