@@ -68,8 +68,10 @@ Raising the budget to 40 Gbit/s for 30 s did not get the topics across. Not trie
 timeout, a larger reserve for seeds and the leader, and listing every worker as a seed.
 
 The site's membership also became unstable: Harbor's leader evicted live workers that "send no heartbeats", and reached generation 174
-within seven minutes. That stopped 27 s after the budget was removed by a configuration reload. New topics then crossed the link
-within 11 s, but 2-4% of the copies did not arrive in the remaining 115 s. The cause of that stall is unknown.
+within seven minutes. Its rebalances stopped 27 s after the budget was removed by a configuration reload. New topics then crossed the link
+within 11 s, but 2-4% of the copies did not arrive in the remaining 115 s. The cause of that stall is unknown. Workers still logged
+66 evictions for missing heartbeats, and a few TCP connection timeouts. Above 256 machines the test network can delay the first
+packet to a peer by seconds, so it may have contributed to both failures.
 
 ## The test setup
 
