@@ -51,3 +51,5 @@ The violations of P5 and of the write latency in these runs are unexplained. No 
 `ChaosIT` is opt-in and has never passed. Its one complete run took 548 s on two cores that other work saturated, and violated
 P4 with 118 missing positions and 804 skipped records. In the reported examples, North went dark before its groups' first
 positions had been translated, so the moved consumers reset to `latest`. P2 and P3 held.
+
+The milder default schedule and the filter for deposed brokers were later undone; see test-changes.md.

@@ -64,3 +64,11 @@ No limit changed, and the readers still check every record at both isolation lev
 | Producer batches of 64 KiB instead of 16 KiB; a tick of 10 ms instead of 2 ms; 8 network threads; system socket buffers | The record rate is the same, but P1's latency bound and P5 are easier to meet. Gains across these commits are not the replicator's alone. docs/benchmarks.md omits the batch size and thread count. |
 | Parallel collector in the brokers, MirrorMaker 2 and the checker | No check changes. Longer checker pauses can be measured as lag. |
 | `--group-ramp-up` | Off by default. When set, it avoids a known P5 violation: 20,000 first commits reached an age of 21 s. [baseline.md](baseline.md) names it for its runs; docs/positions.md quotes 10.5 s and 13.5 s without `--step-interval 30s --group-ramp-up 40s`. |
+
+## Changes undone after this review
+
+- `chaos` uses its original schedule by default again, and fails P5 with it. The milder one is `--recovery-intervals`.
+- The checker's filter for deposed brokers is removed. A position past the end that such a broker reports must be traced.
+- `MigrationIT` asserts that the seeded offset is within the copy, which holds only fence markers.
+
+The two parts of a323252 that remain (burst delay, redrawn loads) are still in the budget tests.

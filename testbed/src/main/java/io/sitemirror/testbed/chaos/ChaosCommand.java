@@ -56,9 +56,9 @@ public final class ChaosCommand implements Callable<Integer> {
     boolean keepGoing;
 
     @Option(
-            names = "--back-to-back",
-            description = "Leave the workers no time to recover between their faults. P5 is then expected to fail.")
-    boolean backToBack;
+            names = "--recovery-intervals",
+            description = "Leave the workers 3 to 5 s between their faults, and spare one worker in a rebalance storm.")
+    boolean recoveryIntervals;
 
     @Spec
     CommandSpec spec;
@@ -112,7 +112,7 @@ public final class ChaosCommand implements Callable<Integer> {
         report.putFinal("outstanding_count", () -> (double) checker.countOutstanding());
         experiment.startLoad(WARM_UP, report);
         Measurement measurement = new Measurement(experiment);
-        RoundRunner runner = new RoundRunner(experiment, disks, backToBack);
+        RoundRunner runner = new RoundRunner(experiment, disks, !recoveryIntervals);
         try {
             runRounds(experiment, runner, report);
         } finally {

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Node;
@@ -24,8 +23,6 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
@@ -123,28 +120,6 @@ final class GroupOffsetClient {
                     onCompletion.accept(result);
                 },
                 failure -> onCompletion.accept(Map.of()));
-    }
-
-    /** Runs {@code onConfirmed} once a majority of the brokers know no later epoch than {@code leaderEpoch}. */
-    void confirmLeaderEpoch(TopicPartition partition, int leaderEpoch, Runnable onConfirmed) {
-        List<Node> nodes = brokers.getMetadata().fetch().nodes();
-        AtomicInteger remainingCount = new AtomicInteger(nodes.size() / 2 + 1);
-        for (Node node : nodes) {
-            brokers.send(
-                    node.id(),
-                    0,
-                    new MetadataRequest.Builder(List.of(partition.topic()), false),
-                    (MetadataResponse response) -> {
-                        boolean current = response.data().topics().stream()
-                                .flatMap(topic -> topic.partitions().stream())
-                                .anyMatch(state -> state.partitionIndex() == partition.partition()
-                                        && state.leaderEpoch() <= leaderEpoch);
-                        if (current && remainingCount.decrementAndGet() == 0) {
-                            onConfirmed.run();
-                        }
-                    },
-                    failure -> {});
-        }
     }
 
     private OffsetFetchRequestGroup createFetchGroup(GroupHistory group) {

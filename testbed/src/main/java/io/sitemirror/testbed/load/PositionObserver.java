@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -23,12 +22,10 @@ final class PositionObserver {
     private final int site;
     private final GroupOffsetClient client;
     private final Admin admin;
-    private final Executor eventLoop;
     private final Set<GroupHistory> groupsInFlight = new HashSet<>();
     private int nextGroupIndex;
 
-    PositionObserver(LoadContext context, int site, GroupOffsetClient client, Admin admin, Executor eventLoop) {
-        this.eventLoop = eventLoop;
+    PositionObserver(LoadContext context, int site, GroupOffsetClient client, Admin admin) {
         this.context = context;
         this.site = site;
         this.client = client;
@@ -88,15 +85,7 @@ final class PositionObserver {
         ListOffsetsResult result = admin.listOffsets(request);
         unreadOffsets.forEach((partition, offset) -> result.partitionResult(partition.getTopicPartition(site))
                 .toCompletionStage()
-                .thenAccept(end -> {
-                    if (offset > end.offset()) {
-                        // A broker that resumes from a pause answers with its old log until it learns of its successor.
-                        eventLoop.execute(() -> client.confirmLeaderEpoch(
-                                partition.getTopicPartition(site),
-                                end.leaderEpoch().orElse(Integer.MAX_VALUE),
-                                () -> partition.checkPositionWithinLog(
-                                        site, offset, end.offset(), context.clock.getTimeMs())));
-                    }
-                }));
+                .thenAccept(end ->
+                        partition.checkPositionWithinLog(site, offset, end.offset(), context.clock.getTimeMs())));
     }
 }

@@ -134,6 +134,11 @@ class MigrationIT {
                 assertThat(RemoteClusterUtils.upstreamClusters(properties)).containsExactly("north"));
         try (KafkaConsumer<byte[], byte[]> consumer =
                 new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            assertThat(RemoteClusterUtils.translateOffsets(
+                                    properties, "north", "current-at-north", Duration.ofMinutes(1))
+                            .get(seededPartition)
+                            .offset())
+                    .isBetween(0L, consumer.endOffsets(List.of(seededPartition)).get(seededPartition));
             List<Heartbeat> heartbeats = new ArrayList<>();
             consumer.assign(List.of(new TopicPartition("north.heartbeats", 0)));
             consumer.seekToBeginning(consumer.assignment());
