@@ -106,7 +106,7 @@ class TestbedCommandIT {
 
     @Test
     void failedStartReportsTheLogAndLeavesNoProcess() {
-        Result result = runCommand("up --replicator none --broker-jvm-option=-XX:+NoSuchOption");
+        Result result = runCommand("up --replicator none --profile small --broker-jvm-option=-XX:+NoSuchOption");
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.output()).contains("broker-0 exited during its start", "NoSuchOption");
         assertThat(Testbed.attach(directory).getProcessUsage()).isEmpty();
