@@ -47,3 +47,10 @@ The interval of 10 ms comes from the 25 ms lag target, not from these figures. I
   after the true divergence. A cursor corrects that from the last 8 epochs that it delivered. A new cursor knows only one
   epoch, so after two unclean elections it can miss records that the first removed and the second restored.
 - Not tried: a separate long-polling session for idle partitions, which would shrink the session that is read every 10 ms.
+
+## Interval by session size
+
+On an idle machine at the full load, `ReplicaManager.fetchMessages` took 18% of the brokers' 13.7 vCPUs, including the checker's
+fetches. A session now waits 10 ms per 500 partitions (2f97761), so a cluster of 40 brokers keeps 10 ms. Between c83db1c and 1a5140a,
+steady broker CPU fell from 12.9-13.0 to 11.2-12.8 vCPUs at about the same median lag; other changes are included. The interval was not swept.
+Catch-up fetches now use two connections: see [backlog-order.md](backlog-order.md).

@@ -84,3 +84,13 @@ workers, the sink and garbage collection. Four runs each, at a load average abov
 | 16 MB random | 575 to 832 |
 
 zstd alone bounds JSON at about 300 MB/s per core. For random records the largest cost is copying.
+
+## Changes after profiling whole sites
+
+| Change | Evidence |
+|---|---|
+| Restart the stream every 2 MiB, with a window of that size | The match finder for a wrapped buffer was 27% of the source's thread. Encoding fell from 3.20 to 2.79 ns/B on 32 KB frames, and the ratio from 3.989 to 3.985 (best of five, busy machine). |
+| Hash log 13, 12 or 11: rejected | 8 to 12% faster for 0.4, 1.8 and 4.6% of the ratio |
+| Suspend the strong level if it gains under 6% | Without it, sources used 1.1 instead of 2.4 vCPUs, and a recovery took 16.1 instead of 15.8 s (one run each; the JIT options also differed). |
+| Send incompressible payloads raw on a limited link | zstd's match finder was 26% of the source's thread in a drain of random records. |
+| Reuse a context for small zstd batches | Kafka's iterator costs 19 µs per one-record batch. The gain was not measured. |

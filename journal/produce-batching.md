@@ -51,3 +51,13 @@ serially.
 | 200 partitions | 133 | 1.3 |
 
 The sink's thread was less than a quarter busy in these runs: 1.3 µs per record is about 750 MB/s per core.
+
+## Changes after profiling whole sites
+
+| Change | Evidence |
+|---|---|
+| One direct buffer per request | Writing was 10% of the sink's thread before, and writing plus serializing 9% after: no gain on plaintext. It should matter with TLS to brokers, which was not measured. |
+| Requests of 2 MiB (b3cef77): reverted to 1 MB | Netty does not pool that size. Zeroing and page faults took 29% of the sink's thread in a drain. |
+| An unboxed leader epoch in each appender | `getLeaderEpoch` was 12% of the sink's thread, presumably cache misses. Not profiled afterwards. |
+| gzip at level 1 | Encoding gzip batches was 74% of the sink's thread in a backlog. Copies can be larger than their origins; neither effect was measured. |
+| Rounds of 2 ms instead of 4 | Chosen for lag. The median North-East lag at quarter load was 10 ms with 2 ms and with no interval. |

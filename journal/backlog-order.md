@@ -1,0 +1,23 @@
+# Fetch order and depth in a backlog
+
+## Problem
+
+At the full record load without groups, a 20 s outage took 9.8 s against a limit of 3.6 s. The link rate fell from 345 to 110 Mbit/s.
+By arithmetic, one 2 MiB fetch in flight gives 70 MB/s at a broker latency of 30 ms, and a worker at Harbor needs 90. With equal
+turns, the partition that has 4% of the records finishes last and alone.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Equal turns | In `FlowControlTest`, a partition with 1,500 records has copied 32 when 100 small ones are 90% done. |
+| Every second turn to the largest backlog | Rejected by arithmetic: 750 live partitions would each wait behind a 768 KiB block, 13 s per round. |
+| **Up to half of the bytes to the largest backlog** | 734 instead of 32 records, and live partitions stay within 0.5 s. |
+
+Commits b3cef77 and a9f7215 also added a second catch-up connection, 1 MiB per partition, a buffer target that follows the rate, and
+separate produce connections for large batches. These were **not measured separately**. All changes between c83db1c and 1a5140a,
+including those to the link and to positions, shortened the recovery from a 60 s outage from 18.7-23.0 s to 14.2-18.2 s.
+
+## Not tried
+
+Batching the partitions that are already current until the backlog ends, and encoding a batch only when a connection is free.
