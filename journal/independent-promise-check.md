@@ -1,0 +1,120 @@
+# Independent check of the promises
+
+The testbed's history checker comes from the same project as the workers, so it can share their mistakes. This check was
+made by a model that wrote no product code and did not read the `load` and `checker` packages. Its recorder and checker
+were written for the purpose and are not in the repository.
+
+## Promises and checks
+
+| Promise | Source | Check on the record |
+|---|---|---|
+| P1: an acknowledged write is saved; no link or worker failure blocks it | Design | Each acknowledged, committed ID is read at its origin. The slowest acknowledgement is reported. |
+| P2: once, in order, at both isolation levels | Design | Each copy's ID sequence equals the saved sequence, live at both levels and in a final reread. No aborted ID appears. |
+| Key, value, nulls and timestamp are preserved; one last header has the origin offset | exactly-once.md | Hash and header of every record read |
+| P3: no return to the origin, no copy of a copy | Design | Each ID appears only in its own partition and its copies; topic names at the end |
+| P4: no skip | Design | Every group gets every saved record, with `auto.offset.reset=latest` after a move. Each offset that `OffsetFetch` returns has only delivered records below it. |
+| P4: not past the end | Design | `ListOffsets` after each changed offset |
+| P5: checkpoint age of at most 10 s | Design | From the commit's acknowledgement, or the link's return, until `OffsetFetch` or `__sitemirror.clamped-positions` shows it |
+| P5: bounded repeats | Design, failover.md | A moved group starts at or after its commit of 10 s before the move or cut, unless that record reached the copy less than 4 s earlier |
+| P6: budget in every second | Design, links.md | Sliding 1 s sums of the shaper's 5 ms wire byte counters, per direction, both peers together |
+| P7: delayed, not lost | Design | P2 after the link or site has returned |
+| Planned moves and failback repeat nothing | failover.md | Repeats after `failover` exits with 0 |
+| A rewind propagates, and a returning site's older commits do not undo it | failover.md, positions.md | The group commits a rewind, stops, and must get every record from there at another site |
+| Commit metadata is preserved | positions.md | Non-empty fetched metadata was committed by that group for that partition |
+| The interceptor drops processed records | failover.md | No repeat was first delivered more than 12 s before the move |
+
+## Method
+
+    bin/sitemirror testbed up --dir D --brokers 3 --profile small --budget 16Mbit --broker-version SITE=3.9.1
+
+Each site has a plain, a transactional (a quarter aborted) and a compacted topic of three partitions: 27 origin partitions
+and 54 copies. Stock 4.4.0 producers write about 300 records/s in total, with 0 to 8 KB of random bytes or a null value.
+One plain partition alternates between current and three-day-old timestamps. 24 or 27 groups subscribe by pattern and
+commit about every 2 s. Offsets are polled every 0.4 s, so ages are upper bounds. A record of a compacted topic may be
+missing only if a later record has its key.
+
+| Scenario | On 3.9.1 | Faults | Group moves |
+|---|---|---|---|
+| Links | East | Harbor cut for 41 s; then two workers killed and one paused, in turn | During the cut and the backlog, with the interceptor, after rewinds, failback |
+| Sites | Harbor | Within seconds a North broker killed, an East broker wiped, a Harbor broker paused and a worker killed; later North cut, then stopped | During the broker failover, from the dark site, on to a third site, a rewind while North is dark, failback after `/ready` |
+| Workers | North | 180 ms round trip; Harbor cut for 38 s; its workers paused in turn; a one-way cut; one worker per site killed | KIP-848, there and back within the cut, a rewind during the cut, planned during the backlog, failback |
+
+The machine had 32 shared vCPUs and was overloaded by other jobs. The tables give the one-minute load average.
+
+## The checker can fail
+
+Ten doctored copies of the first record each failed the expected check: a dropped, duplicated, reordered, altered or
+misrouted record; an undelivered record; an offset raised by 50; an offset past the end; 14 s without a translation; and
+a burst above the budget.
+
+It also raised false alarms, and was corrected between the rounds. The figures below are from the corrected checker on
+the unchanged records.
+
+- The final reread of an *origin* used `read_uncommitted`, and reported its aborted records (9 alarms).
+- It waited for the translation of commits that a rewind during the outage had superseded, and did not accept a clamped
+  rewind, which was durable 1.7 s after the link's return (250 alarms).
+
+## Round 1
+
+| | Links | Sites | Workers |
+|---|---|---|---|
+| Commit | b8cfa24 | c36993f | 6eadd11 |
+| Load average | 49-205 | 115-211 | 93-310 |
+| Saved / aborted records | 48,202 / 4,915 | 38,246 / 4,340 | 48,060 / 5,434 |
+| Deliveries to groups | 457,143 | 315,481 | 378,170 |
+| Fetched offsets | 51,704 | 40,729 | 39,972 |
+| Unplanned / planned moves | 18 / 18 | 21 / 12 | 15 / 18 |
+| Lost, duplicated, reordered, altered or skipped | 0 | 0 | 0 |
+| Repeats in planned moves | 0 | 0 | 0 |
+| Slowest acknowledgement after the first 15 s | 0.7 s | 10.4 s; 37.6 s at the stopped site | 15.0 s |
+| Maximum checkpoint age | 5.4 s | **15.2 s** | **33.8 s** |
+| Age samples above 10 s | 0 of 36,782 | **165** of 27,644 | **751** of 27,617 |
+| Peak second over budget | 0.970 | 0.971 | 0.973 |
+
+P1 to P4, P6, P7 and the bounds on repeats held. The checkpoint age exceeded 10 s twice:
+
+- **Sites:** only during the broker failovers, when `OffsetFetch` itself failed for up to 12.1 s. Otherwise the maximum
+  was 4.6 s. guarantees.md makes this exception; P5 as designed does not.
+- **Workers:** before the first fault, for 34 s at a load average of 255-310, when the brokers needed up to 15 s for a
+  local write. CPU starvation is the likely cause. Through the faults that followed, the maximum was 5.6 s.
+
+## Round 2
+
+The same scenarios, once each, at fcc0293. Later commits are not covered. The ten doctorings, applied to this round's
+first record, failed the corrected checker too.
+
+| | Links | Sites | Workers |
+|---|---|---|---|
+| Load average | 44-52 | 17-61 | 18-65 |
+| Saved / aborted records | 48,586 / 5,122 | 38,667 / 4,073 | 50,286 / 5,483 |
+| Deliveries to groups | 460,596 | 319,698 | 399,766 |
+| Fetched offsets | 52,592 | 39,845 | 45,201 |
+| Unplanned / planned moves | 18 / 18 | 21 / 12 | 15 / 18 |
+| Lost, duplicated, reordered, altered or skipped | 0 | 0 | 0 |
+| Repeats in planned moves | 0 | 0 | 0 |
+| Slowest acknowledgement after the first 15 s | 0.4 s | 16.3 s; 36.2 s at the stopped site | 0.4 s |
+| Maximum checkpoint age | 4.1 s, and one false sample of 10.0 s | **11.6 s** | 5.1 s |
+| Age samples above 10 s | 0 of 37,400 | **90** of 27,450 | 0 of 31,150 |
+| Peak second over budget | 0.971 | 0.967 | 0.972 |
+| Time above 90% of the budget, into / out of Harbor | 18 / 24 s | 2 / 18 s | 25 / 25 s |
+
+P1 to P4, P6, P7 and the bounds on repeats held. The checkpoint age again exceeded 10 s during the broker failovers,
+within the exception in guarantees.md. The 33.8 s of round 1 did not recur at the lower load.
+
+In the false sample the target already held offset 410 and later got 381. No committed record lies between them, so the
+position was current throughout; the checker ignores offsets fetched before a rewind.
+
+## Where the documents promised more
+
+| Statement | Observation | State at fcc0293 |
+|---|---|---|
+| Every committed record appears in each copy | In each run, 1,606 to 4,053 copies of records that the origin had compacted were never read. Each had a later record with its key. | exactly-once.md and limits.md now say so. The P2 row of guarantees.md does not. |
+| Checkpoints are at most 10 s old while the link is up | Up to 15.2 s during broker failovers; 33.8 s on an overloaded machine | failover.md and guarantees.md assume available brokers |
+| `failover` names subscriptions that would miss a remote topic | It also warns about classic groups that use the documented pattern | The warning remains; it no longer tells the user to change the subscription |
+
+## Not covered
+
+- Scale: this is under 1% of the `bixby` record rate and about 0.1% of its groups, so it says nothing about P5 at that load.
+- Packets: the shaper models wire bytes, and smooths bursts when it is short of CPU. There was no loss or cross traffic.
+- Power loss, unclean elections, retention, recreated topics and the preserved codec.
+- Conflicts, seeding, position expiry, auto-commit, transactional commits, and `assign()` and Streams groups.
