@@ -2,6 +2,7 @@ package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.CheckpointUpdate;
@@ -23,7 +24,18 @@ final class CheckpointDecoder {
 
     private record Topic(String localName, Uuid id) {}
 
-    private final List<Row> positions = new ArrayList<>();
+    private static final class ReceivedPosition extends CheckpointCell {
+        final String group;
+        final TopicPartition partition;
+
+        ReceivedPosition(String group, TopicPartition partition, Checkpoint checkpoint) {
+            super(checkpoint);
+            this.group = group;
+            this.partition = partition;
+        }
+    }
+
+    private final List<ReceivedPosition> positions = new ArrayList<>();
     private final List<String> groups = new ArrayList<>();
     private final List<Topic> topics = new ArrayList<>();
     private final List<Generation> generations = new ArrayList<>();
@@ -89,37 +101,32 @@ final class CheckpointDecoder {
             int index = columns.position.decode(update.getPositionIndexDeltas(rowIndex));
             boolean isNew = index == positions.size();
             long offset = update.getOffsetDeltas(rowIndex)
-                    + (isNew ? 0 : positions.get(index).checkpoint().position().offset());
+                    + (isNew ? 0 : positions.get(index).getOffset());
             checkField(offset >= 0, "offset");
-            Row row;
             if (detailIndex < detailRows.length && detailRows[detailIndex] == rowIndex) {
-                row = decodeDetails(update, detailIndex++, columns, offset);
-            } else {
-                Row previous = positions.get(index);
-                row = new Row(
-                        previous.group(),
-                        previous.partition(),
-                        previous.checkpoint().withOffset(offset));
+                ReceivedPosition detailed = decodeDetails(update, detailIndex++, columns, offset);
+                if (isNew) {
+                    positions.add(detailed);
+                } else {
+                    positions.set(index, detailed);
+                }
             }
-            if (isNew) {
-                positions.add(row);
-            } else {
-                positions.set(index, row);
-            }
-            rows.add(row);
+            ReceivedPosition position = positions.get(index);
+            position.setOffset(offset);
+            rows.add(new Row(position.group, position.partition, position.getCheckpoint()));
         }
         return rows;
     }
 
-    private Row decodeDetails(CheckpointUpdate update, int index, DeltaColumns columns, long offset)
+    private ReceivedPosition decodeDetails(CheckpointUpdate update, int index, DeltaColumns columns, long offset)
             throws IOException {
         Topic topic = topics.get(columns.topic.decode(update.getTopicIndexDeltas(index)));
         int partition = columns.partition.decode(update.getPartitionDeltas(index));
         checkField(partition >= 0, "partition");
         checkField(update.getMetadata(index).length() <= Checkpoint.MAX_METADATA_LENGTH, "metadata length");
-        return new Row(
+        return new ReceivedPosition(
                 groups.get(columns.group.decode(update.getGroupIndexDeltas(index))),
-                new TopicPartition(topic.localName(), partition),
+                PartitionMaps.internPartition(new TopicPartition(topic.localName(), partition)),
                 new Checkpoint(
                         generations.get(columns.generation.decode(update.getGenerationIndexDeltas(index))),
                         new OriginPosition(topic.id(), update.getLeaderEpochs(index), offset),

@@ -1,45 +1,44 @@
 package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.CheckpointUpdate;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes the checkpoints of one connection as {@link CheckpointUpdate}s; {@link CheckpointDecoder} is its inverse. */
 final class CheckpointEncoder {
     private static final int MAX_ROWS_PER_UPDATE = 30_000;
     private static final int MAX_TEXT_LENGTH_PER_UPDATE = 512 << 10;
 
-    private record PositionKey(String group, OriginPartition partition) {}
+    /** The keys of {@code positions} combine the topic index and the partition. */
+    private record SentGroup(int index, Long2ObjectMap<SentPosition> positions) {}
 
     private record TopicKey(String site, String name, Uuid id) {}
 
-    private static final class SentPosition {
+    private static final class SentPosition extends CheckpointCell {
         final int index;
 
-        @Nullable
-        Checkpoint checkpoint;
-
-        SentPosition(int index) {
+        SentPosition(int index, Checkpoint checkpoint) {
+            super(checkpoint);
             this.index = index;
         }
     }
 
-    private final Map<PositionKey, SentPosition> positions = new HashMap<>();
-    private final Map<String, Integer> groups = new HashMap<>();
+    private final Map<String, SentGroup> groups = new HashMap<>();
     private final Map<TopicKey, Integer> topics = new HashMap<>();
     private final Map<Generation, Integer> generations = new HashMap<>();
     private CheckpointUpdate.Builder update = CheckpointUpdate.newBuilder().setReset(true);
     private DeltaColumns columns = new DeltaColumns();
     private int textLength;
+    private int positionCount;
 
     /** Returns the number of table entries, which only grows. */
     int getTableSize() {
-        return positions.size() + topics.size() + generations.size();
+        return positionCount + topics.size() + generations.size();
     }
 
     boolean isFull() {
@@ -47,17 +46,21 @@ final class CheckpointEncoder {
     }
 
     void addCheckpoint(String group, OriginPartition partition, Checkpoint checkpoint) {
-        SentPosition sent = positions.computeIfAbsent(
-                new PositionKey(group, partition), unused -> new SentPosition(positions.size()));
-        Checkpoint previous = sent.checkpoint;
-        sent.checkpoint = checkpoint;
-        OriginPosition position = checkpoint.position();
-        if (previous == null || !previous.withOffset(position.offset()).equals(checkpoint)) {
-            addDetails(group, partition, checkpoint);
+        SentGroup sentGroup = findOrAddGroup(group);
+        int topicIndex = findOrAddTopic(new TopicKey(
+                partition.site(), partition.topic(), checkpoint.position().topicId()));
+        long key = ((long) topicIndex << Integer.SIZE) | partition.partition();
+        SentPosition sent = sentGroup.positions().get(key);
+        if (sent == null || !sent.equalsExceptOffset(checkpoint)) {
+            addDetails(sentGroup.index(), topicIndex, partition.partition(), checkpoint);
+        }
+        if (sent == null) {
+            sent = new SentPosition(positionCount++, checkpoint.withOffset(0));
+            sentGroup.positions().put(key, sent);
         }
         update.addPositionIndexDeltas(columns.position.encode(sent.index));
-        update.addOffsetDeltas(
-                position.offset() - (previous == null ? 0 : previous.position().offset()));
+        update.addOffsetDeltas(checkpoint.position().offset() - sent.getOffset());
+        sent.setCheckpoint(checkpoint);
     }
 
     /** Returns the rows that were added since the last call. */
@@ -69,25 +72,26 @@ final class CheckpointEncoder {
         return finished;
     }
 
-    private void addDetails(String group, OriginPartition partition, Checkpoint checkpoint) {
-        int groupIndex = groups.computeIfAbsent(group, name -> {
+    private SentGroup findOrAddGroup(String group) {
+        return groups.computeIfAbsent(group, name -> {
             update.addGroups(name);
             textLength += name.length();
-            return groups.size();
+            return new SentGroup(groups.size(), new Long2ObjectOpenHashMap<>(1));
         });
-        int topicIndex = topics.computeIfAbsent(
-                new TopicKey(
-                        partition.site(),
-                        partition.topic(),
-                        checkpoint.position().topicId()),
-                topic -> {
-                    update.addTopics(CheckpointUpdate.Topic.newBuilder()
-                            .setOriginSite(topic.site())
-                            .setName(topic.name())
-                            .setId(TopicIds.toProto(topic.id())));
-                    textLength += topic.name().length();
-                    return topics.size();
-                });
+    }
+
+    private int findOrAddTopic(TopicKey key) {
+        return topics.computeIfAbsent(key, topic -> {
+            update.addTopics(CheckpointUpdate.Topic.newBuilder()
+                    .setOriginSite(topic.site())
+                    .setName(topic.name())
+                    .setId(TopicIds.toProto(topic.id())));
+            textLength += topic.name().length();
+            return topics.size();
+        });
+    }
+
+    private void addDetails(int groupIndex, int topicIndex, int partition, Checkpoint checkpoint) {
         int generationIndex = generations.computeIfAbsent(checkpoint.generation(), generation -> {
             update.addGenerations(generation.toProto());
             return generations.size();
@@ -96,7 +100,7 @@ final class CheckpointEncoder {
         update.addDetailRowDeltas(columns.detailRow.encode(update.getOffsetDeltasCount()))
                 .addGroupIndexDeltas(columns.group.encode(groupIndex))
                 .addTopicIndexDeltas(columns.topic.encode(topicIndex))
-                .addPartitionDeltas(columns.partition.encode(partition.partition()))
+                .addPartitionDeltas(columns.partition.encode(partition))
                 .addGenerationIndexDeltas(columns.generation.encode(generationIndex))
                 .addLeaderEpochs(checkpoint.position().leaderEpoch())
                 .addMetadata(checkpoint.metadata());

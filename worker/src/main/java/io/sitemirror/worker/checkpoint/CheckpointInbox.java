@@ -2,10 +2,11 @@ package io.sitemirror.worker.checkpoint;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * The latest received checkpoint of each position and site, until it is merged.
+ * Merges received checkpoints, and holds the latest of each position and site while it cannot be merged.
  *
  * <p>A new generation is merged only after the tail has read a marker that was requested after its arrival. A commit
  * that is read late thus never supersedes a generation that arrived after it was made. An advance within a known
@@ -19,6 +20,7 @@ final class CheckpointInbox {
     private final TranslationPlanner planner;
     private Map<Key, Checkpoint> received = new LinkedHashMap<>();
     private Map<Key, Checkpoint> awaitingMarker = new LinkedHashMap<>();
+    private boolean lookupStarted;
 
     CheckpointInbox(ShardState state, TranslationPlanner planner) {
         this.state = state;
@@ -27,45 +29,60 @@ final class CheckpointInbox {
 
     void addCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
         PositionState position = state.getOrCreatePosition(groupName, partition);
-        if (position.checkpoints.isEmpty()
-                && position.recordOffset == PositionState.NO_OFFSET
-                && !position.group.hasLocalClients()) {
-            state.mergeCheckpoint(position, checkpoint);
-            planner.prefetchTranslation(position, checkpoint);
+        if (position.unmergedCheckpointCount == 0 && (isAdvance(position, checkpoint) || isUnknown(position))) {
+            mergeCheckpoint(position, checkpoint);
+        } else if (received.put(new Key(position, checkpoint.getSite()), checkpoint) == null) {
+            position.unmergedCheckpointCount++;
         }
-        received.put(new Key(position, checkpoint.getSite()), checkpoint);
     }
 
-    /** Merges the advances, queues the new generations for the next marker, and returns whether a lookup is pending. */
-    boolean mergeAdvances() {
-        boolean lookupPending = false;
-        for (Map.Entry<Key, Checkpoint> entry : received.entrySet()) {
-            PositionState position = entry.getKey().position();
-            Checkpoint checkpoint = entry.getValue();
-            Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
-            if (previous != null && previous.generation().equals(checkpoint.generation())) {
-                state.mergeCheckpoint(position, checkpoint);
-                lookupPending |= planner.prefetchTranslation(position, checkpoint);
-            } else {
-                awaitingMarker.put(entry.getKey(), checkpoint);
+    /** Queues the new generations for the next marker, and merges the advances that arrived behind them. */
+    void queueGenerations() {
+        received.forEach((key, checkpoint) -> {
+            if (isAdvance(key.position(), checkpoint)) {
+                key.position().unmergedCheckpointCount--;
+                mergeCheckpoint(key.position(), checkpoint);
+            } else if (awaitingMarker.put(key, checkpoint) != null) {
+                key.position().unmergedCheckpointCount--;
             }
-        }
+        });
         received = new LinkedHashMap<>();
-        return lookupPending;
+    }
+
+    /** Returns whether a translation has begun to wait for a lookup since the last call. */
+    boolean takeLookupStarted() {
+        boolean started = lookupStarted;
+        lookupStarted = false;
+        return started;
     }
 
     boolean needsMarker() {
         return !awaitingMarker.isEmpty();
     }
 
-    /** Merges the queued generations. The caller has read a marker that it requested after {@link #mergeAdvances}. */
+    /** Merges the queued generations. The caller has read a marker that it requested after {@link #queueGenerations}. */
     void mergeGenerations() {
         awaitingMarker.forEach((key, checkpoint) -> {
+            key.position().unmergedCheckpointCount--;
             // The sweep may have removed the position since the checkpoint arrived.
-            PositionState position = state.getOrCreatePosition(key.position().group.name, key.position().partition);
-            state.mergeCheckpoint(position, checkpoint);
-            planner.prefetchTranslation(position, checkpoint);
+            mergeCheckpoint(state.getOrCreatePosition(key.position().group.name, key.position().partition), checkpoint);
         });
         awaitingMarker = new LinkedHashMap<>();
+    }
+
+    private void mergeCheckpoint(PositionState position, Checkpoint checkpoint) {
+        state.mergeCheckpoint(position, checkpoint);
+        lookupStarted |= planner.prefetchTranslation(position, checkpoint);
+    }
+
+    private static boolean isAdvance(PositionState position, Checkpoint checkpoint) {
+        Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
+        return previous != null && Objects.equals(previous.generation(), checkpoint.generation());
+    }
+
+    private static boolean isUnknown(PositionState position) {
+        return !position.hasCheckpoints()
+                && position.recordOffset == PositionState.NO_OFFSET
+                && !position.group.hasLocalClients();
     }
 }

@@ -29,7 +29,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
 
-/** Mirrors the positions of this worker's shards on a thread of its own, and serves the position commands. */
+/** Mirrors the positions of this worker's shards on threads of its own, and serves the position commands. */
 public final class CheckpointService implements AutoCloseable {
     private static final Duration FETCH_INTERVAL = Duration.ofMillis(50);
     private static final Duration TOPIC_CHECK_INTERVAL = Duration.ofSeconds(10);
@@ -46,13 +46,16 @@ public final class CheckpointService implements AutoCloseable {
             Map.of(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(1 << 20));
 
     private final KafkaEventLoop eventLoop;
+    private final KafkaEventLoop commitLoop;
     private final Admin admin;
     private final InternalTopics internalTopics;
     private volatile @Nullable PositionMirror mirror;
     private Cancellable assignmentSubscription = () -> {};
 
-    private CheckpointService(KafkaEventLoop eventLoop, Admin admin, InternalTopics internalTopics) {
+    private CheckpointService(
+            KafkaEventLoop eventLoop, KafkaEventLoop commitLoop, Admin admin, InternalTopics internalTopics) {
         this.eventLoop = eventLoop;
+        this.commitLoop = commitLoop;
         this.admin = admin;
         this.internalTopics = internalTopics;
     }
@@ -74,7 +77,8 @@ public final class CheckpointService implements AutoCloseable {
             InternalTopics internalTopics,
             BiFunction<KafkaEventLoop, LogReader, OffsetTranslator> translatorFactory) {
         KafkaEventLoop eventLoop = clients.startEventLoop("checkpoints");
-        CheckpointService service = new CheckpointService(eventLoop, admin, internalTopics);
+        KafkaEventLoop commitLoop = clients.startEventLoop("offset-commits");
+        CheckpointService service = new CheckpointService(eventLoop, commitLoop, admin, internalTopics);
         eventLoop.execute(() -> {
             LogReader logs = new BrokerLogReader(eventLoop, FETCH_INTERVAL);
             ShardContext context = new ShardContext(
@@ -82,6 +86,8 @@ public final class CheckpointService implements AutoCloseable {
                     logs,
                     new BrokerTransactionClient(eventLoop),
                     new BrokerGroupWriter(eventLoop),
+                    commitLoop,
+                    new BrokerGroupWriter(commitLoop),
                     translatorFactory.apply(eventLoop, logs),
                     problems);
             PositionMirror mirror = new PositionMirror(site, context, transport, membership, config, catalog);
@@ -110,6 +116,7 @@ public final class CheckpointService implements AutoCloseable {
             Objects.requireNonNull(mirror).close();
         });
         eventLoop.close();
+        commitLoop.close();
     }
 
     private void createTopics(PositionMirror startedMirror, int shardCount) {

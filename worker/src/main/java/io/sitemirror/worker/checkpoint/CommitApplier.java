@@ -33,7 +33,7 @@ final class CommitApplier {
             }
             if (historyChanged || isActivityStored(position)) {
 
-                state.positionsToStore.add(position);
+                state.requestStore(position);
             }
             return;
         }

@@ -25,7 +25,7 @@ final class CommitConverter {
 
     /** Works off the queues. A commit that cannot be converted yet is queued again when its partition changes. */
     void convertCommits() {
-        for (PositionState position : ShardState.drainQueue(state.positionsToConvert)) {
+        for (PositionState position : state.positionsToConvert.drain()) {
             if (!position.group.included || !state.getScope().includesPartition(position.partition)) {
                 continue;
             }
@@ -54,7 +54,7 @@ final class CommitConverter {
                 ? offsets.toOrigin(position.partition, commit.offset(), commit.leaderEpoch())
                 : null;
         if (origin == null) {
-            state.waitingPositions.addPosition(position);
+            state.suspendPosition(position);
             return false;
         }
         if (position.unclamped != null && origin.offset() >= position.unclamped.offset()) {
@@ -87,7 +87,7 @@ final class CommitConverter {
         for (int index = 0; index < topic.partitionCount(); index++) {
             PositionState position = state.getOrCreatePosition(group.name, new TopicPartition(name, index));
             if (position.committedOffset == PositionState.NO_OFFSET
-                    && (subscribed || position.checkpoints.isEmpty())
+                    && (subscribed || !position.hasCheckpoints())
                     && position.selectGenerations().getKind() == Generation.Kind.RETIRED) {
                 state.setLocalCheckpoint(
                         position, new Checkpoint(state.createGeneration(position, Generation.Kind.SEED), start, ""));

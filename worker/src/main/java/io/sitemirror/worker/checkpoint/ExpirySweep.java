@@ -56,11 +56,10 @@ final class ExpirySweep {
                         .allMatch(generation -> generation.kind() == Generation.Kind.RETIRED);
         if (retired != (position.retirementTimeMs != 0)) {
             position.retirementTimeMs = retired ? nowMs : 0;
-            state.positionsToStore.add(position);
+            state.requestStore(position);
         }
         if (retired
-                && (position.checkpoints.isEmpty()
-                        || nowMs - position.retirementTimeMs >= RETIRED_RETENTION.toMillis())) {
+                && (!position.hasCheckpoints() || nowMs - position.retirementTimeMs >= RETIRED_RETENTION.toMillis())) {
             state.removePosition(position);
         } else if (position.imported) {
             position.refreshDue = true;

@@ -132,13 +132,21 @@ final class ExportSession implements ConnectionHandler {
     }
 
     private void queueSnapshot(PositionShard shard, BitSet targets) {
-        shard.state.groups.values().forEach(group -> queuePositions(shard, group.positions.values(), targets));
+        for (GroupState group : shard.state.groups.values()) {
+            if (isTargeted(group, targets)) {
+                queuePositions(shard, group.positions.values(), targets);
+            }
+        }
+    }
+
+    private boolean isTargeted(GroupState group, BitSet targets) {
+        return targets.get(ClampedPosition.getGroupPartition(group.name, targetShardCount));
     }
 
     private void queuePositions(PositionShard shard, Collection<PositionState> positions, BitSet targets) {
         Set<PositionState> queue = Objects.requireNonNull(unsentPositions.get(shard));
         for (PositionState position : positions) {
-            if (targets.get(ClampedPosition.getGroupPartition(position.group.name, targetShardCount))
+            if (isTargeted(position.group, targets)
                     && position.findCheckpoint(shard.state.getScope().site()) != null) {
                 queue.add(position);
             }

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The causal version of one site's checkpoint. Within a generation the position only advances.
@@ -18,6 +20,9 @@ import java.util.concurrent.TimeUnit;
 record Generation(String site, Map<String, Long> counters, int overrideCount, Kind kind) {
     /** The override count at which each of two sites has continued while knowing of the other. */
     static final int CONFLICT_OVERRIDE_COUNT = 2;
+
+    /** The positions of one commit get equal generations, which then share an instance. */
+    private static final AtomicReference<@Nullable Generation> LAST_CREATED = new AtomicReference<>();
 
     /** In order of precedence among concurrent generations. */
     enum Kind {
@@ -37,7 +42,13 @@ record Generation(String site, Map<String, Long> counters, int overrideCount, Ki
         known.forEach(
                 generation -> generation.counters.forEach((name, counter) -> counters.merge(name, counter, Math::max)));
         counters.put(site, Math.max(counters.getOrDefault(site, 0L) + 1, TimeUnit.MILLISECONDS.toSeconds(timeMs)));
-        return new Generation(site, Map.copyOf(counters), overrideCount, kind);
+        Generation created = new Generation(site, Map.copyOf(counters), overrideCount, kind);
+        Generation previous = LAST_CREATED.get();
+        if (previous != null && previous.equals(created)) {
+            return previous;
+        }
+        LAST_CREATED.set(created);
+        return created;
     }
 
     static Generation fromProto(CheckpointGeneration message) {

@@ -1,9 +1,12 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.group.Subscription;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** What one site knows about a group. */
 final class GroupState {
     final String name;
-    final Map<TopicPartition, PositionState> positions = new LinkedHashMap<>();
+    final Map<TopicPartition, PositionState> positions = PartitionMaps.createMap();
     final Map<String, Subscription> subscriptions = new HashMap<>();
 
     /** The leader epoch of the last {@code __consumer_offsets} record that the group's own clients caused. */
@@ -31,6 +34,10 @@ final class GroupState {
     String owner;
 
     private @Nullable Set<String> subscribedTopics;
+    private final Int2ObjectMap<PositionBlock> blocks = new Int2ObjectOpenHashMap<>(1);
+
+    /** All blocks with a lower index are full. */
+    private int firstFreeBlockIndex;
 
     GroupState(String name, MirrorScope scope, long nowNanos) {
         this.name = name;
@@ -41,6 +48,27 @@ final class GroupState {
     void applyScope(MirrorScope scope) {
         included = scope.includesGroup(name);
         owner = scope.findOwner(name);
+    }
+
+    void addPosition(PositionState position, int blockIndex) {
+        PositionBlock block = getBlock(blockIndex);
+        block.positions.add(position);
+        position.block = block;
+        positions.put(position.partition, position);
+    }
+
+    int findFreeBlockIndex() {
+        while (getBlock(firstFreeBlockIndex).positions.size() >= PositionBlock.MAX_POSITION_COUNT) {
+            firstFreeBlockIndex++;
+        }
+        return firstFreeBlockIndex;
+    }
+
+    void removePosition(PositionState position) {
+        Objects.requireNonNull(position.block).positions.remove(position);
+        position.block = null;
+        firstFreeBlockIndex = 0;
+        positions.remove(position.partition);
     }
 
     void setSubscription(String key, @Nullable Subscription subscription) {
@@ -82,5 +110,9 @@ final class GroupState {
     boolean hasCommit() {
         return positions.values().stream()
                 .anyMatch(position -> position.selectGenerations().getKind() == Generation.Kind.COMMIT);
+    }
+
+    private PositionBlock getBlock(int index) {
+        return blocks.computeIfAbsent(index, unused -> new PositionBlock(this, index));
     }
 }

@@ -119,7 +119,7 @@ final class OffsetsTail {
                     .filter(position -> previousTopics.contains(position.partition.topic()))
                     .forEach(position -> {
                         position.history.recordDeparture();
-                        state.positionsToStore.add(position);
+                        state.requestStore(position);
                     });
         }
     }

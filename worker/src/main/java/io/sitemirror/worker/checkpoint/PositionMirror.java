@@ -163,13 +163,13 @@ final class PositionMirror {
         sources.forEach((name, source) -> source.importer.setEndpoints(getOwners(name), shardsByIndex));
 
         for (PositionShard shard : shards) {
-            shard.onPartitionsChanged(changedPartitions, invalidatedPartitions);
             Map<String, Long> receivedNanos = new HashMap<>();
             sources.forEach((name, source) ->
                     receivedNanos.compute(name, (key, absent) -> source.importer.getReceivedNanos(shard)));
             shard.importProgress.setReceived(receivedNanos);
             shard.planner.setDarkSite(findDarkSite(receivedNanos));
         }
+        supervisor.onPartitionsChanged(changedPartitions, invalidatedPartitions);
         changedPartitions.clear();
         invalidatedPartitions.clear();
         supervisor.runTick(refreshInterval);

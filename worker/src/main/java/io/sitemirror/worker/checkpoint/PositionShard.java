@@ -9,16 +9,13 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +42,6 @@ final class PositionShard {
     /** Covers the default session timeout of 45 s, after which the coordinator has removed dead members itself. */
     private static final long RESTART_WINDOW_MS = 60_000;
 
-    /** Limits commits that only follow a growing copy to 500 positions per second and shard. */
-    private static final long NANOS_PER_CLAMPED_ADVANCE = 2_000_000;
-
-    private static final long MAX_CLAMPED_ADVANCE_DELAY_NANOS =
-            Duration.ofSeconds(3).toNanos();
-
     final ShardId id;
     final ShardState state;
     final ShardSummary summary;
@@ -59,7 +50,6 @@ final class PositionShard {
     final CheckpointInbox inbox;
     final ImportProgress importProgress = new ImportProgress();
 
-    private final Set<PositionState> clampedPositionsToAdvance = new LinkedHashSet<>();
     private final ExportBatcher exportBatcher = new ExportBatcher();
     private final Scheduler scheduler;
     private final ShardSession session;
@@ -77,19 +67,19 @@ final class PositionShard {
     private long nextTransactionNanos = Long.MIN_VALUE;
     private long stepStartNanos;
     private long continuityDeadlineNanos;
-    private long clampedAdvanceNanos = Long.MIN_VALUE;
 
     PositionShard(
             ShardContext context,
             ShardId id,
             MirrorScope scope,
+            WaitingPositions waitingPositions,
             Consumer<Checkpoint> onTranslated,
             Consumer<KafkaException> onFailure) {
         this.id = id;
         this.onTranslated = onTranslated;
         scheduler = context.scheduler();
         session = new ShardSession(context, id, onFailure);
-        state = new ShardState(scope, scheduler);
+        state = new ShardState(scope, scheduler, waitingPositions);
         summary = new ShardSummary(context.problems(), scheduler);
         activity = new ActivityDetector(scheduler);
         planner = new TranslationPlanner(state, summary, context.offsets(), scheduler, activity);
@@ -108,6 +98,7 @@ final class PositionShard {
 
     void close() {
         session.close();
+        state.close();
         summary.clearProblems();
     }
 
@@ -148,13 +139,7 @@ final class PositionShard {
     }
 
     List<PositionState> takePositionsToExport() {
-        return exportBatcher.takeDuePositions(ShardState.drainQueue(state.positionsToExport), scheduler.getNanoTime());
-    }
-
-    /** Queues the waiting positions in {@code changed}, and all positions in {@code invalidated}. */
-    void onPartitionsChanged(Set<TopicPartition> changed, Set<TopicPartition> invalidated) {
-        state.waitingPositions.removePositions(changed, this::queuePosition);
-        invalidated.forEach(partition -> state.getPositions(partition).forEach(state::requestEvaluation));
+        return exportBatcher.takeDuePositions(state.positionsToExport.drain(), scheduler.getNanoTime());
     }
 
     /** Does the work that has accumulated. Translations are committed again every {@code refreshInterval}. */
@@ -173,37 +158,18 @@ final class PositionShard {
         }
         state.groupsToSeed.forEach(summary::checkGroupType);
         converter.convertCommits();
+        boolean lookupStarted = inbox.takeLookupStarted();
         if (transaction == null && nowNanos >= nextTransactionNanos) {
-            if (!prepared && mergeAdvances()) {
+            if (!prepared && lookupStarted) {
                 // One tick for the lookups lets a single request carry all offsets of a group.
                 prepared = true;
                 return;
             }
             prepared = false;
-            if (nowNanos >= clampedAdvanceNanos) {
-                clampedAdvanceNanos = nowNanos
-                        + Math.min(
-                                clampedPositionsToAdvance.size() * NANOS_PER_CLAMPED_ADVANCE,
-                                MAX_CLAMPED_ADVANCE_DELAY_NANOS);
-                state.positionsToTranslate.addAll(ShardState.drainQueue(clampedPositionsToAdvance));
-            }
+            inbox.queueGenerations();
+            importProgress.mergeReceived(!inbox.needsMarker());
             sweep.runStep(refreshInterval);
             beginTransactionIfNeeded();
-        }
-    }
-
-    /** Returns whether a translation awaits a lookup. */
-    private boolean mergeAdvances() {
-        boolean lookupPending = inbox.mergeAdvances();
-        importProgress.mergeReceived(!inbox.needsMarker());
-        return lookupPending;
-    }
-
-    private void queuePosition(PositionState position) {
-        if (position.clamped && position.unconvertedCommit == null) {
-            clampedPositionsToAdvance.add(position);
-        } else {
-            state.requestEvaluation(position);
         }
     }
 
@@ -288,12 +254,12 @@ final class PositionShard {
             nextTransactionNanos = stepStartNanos + TRANSACTION_INTERVAL_NANOS;
         }
         transaction = new TranslationTransaction(
-                writes, session, scheduler, state, Objects.requireNonNull(tail), planner, this::advanceProgress);
+                writes, session, state, Objects.requireNonNull(tail), planner, this::advanceProgress);
         transaction.begin();
     }
 
     private boolean isStoreDue() {
-        return !(state.positionsToStore.isEmpty() && state.subscriptionsToStore.isEmpty())
+        return !(state.blocksToStore.isEmpty() && state.subscriptionsToStore.isEmpty())
                 && scheduler.getNanoTime() - stepStartNanos >= TRANSACTION_INTERVAL_NANOS;
     }
 

@@ -14,11 +14,20 @@ final class PositionState {
     /** An application's commit in local coordinates, which becomes this site's checkpoint once it is converted. */
     record LocalCommit(Generation generation, long offset, int leaderEpoch, String metadata) {}
 
+    /** A node of the list of checkpoints, which has at most one per site, including the local one. */
+    private static final class SiteCell extends CheckpointCell {
+        @Nullable
+        SiteCell next;
+
+        SiteCell(Checkpoint checkpoint) {
+            super(checkpoint);
+        }
+    }
+
     final GroupState group;
     final TopicPartition partition;
 
-    /** At most one per site, including the local one. */
-    final List<Checkpoint> checkpoints = new ArrayList<>(1);
+    private @Nullable SiteCell firstCell;
 
     @Nullable
     LocalCommit unconvertedCommit;
@@ -47,6 +56,16 @@ final class PositionState {
     OriginPosition unclamped;
 
     // The remaining fields are not stored.
+
+    /** Null once the position is removed. */
+    @Nullable
+    PositionBlock block;
+
+    /** One bit for each {@link PositionQueue} that contains this position. */
+    int queueMask;
+
+    /** How many checkpoints the {@link CheckpointInbox} holds. */
+    int unmergedCheckpointCount;
 
     /** Converted if {@link #unconvertedCommit} cannot be, because frequent commits can stay ahead of the offset syncs. */
     @Nullable
@@ -89,33 +108,55 @@ final class PositionState {
         this.partition = partition;
     }
 
+    boolean hasCheckpoints() {
+        return firstCell != null;
+    }
+
+    List<Checkpoint> getCheckpoints() {
+        List<Checkpoint> checkpoints = new ArrayList<>(2);
+        for (SiteCell cell = firstCell; cell != null; cell = cell.next) {
+            checkpoints.add(cell.getCheckpoint());
+        }
+        return checkpoints;
+    }
+
     @Nullable
     Checkpoint findCheckpoint(String site) {
-        for (Checkpoint checkpoint : checkpoints) {
-            if (checkpoint.getSite().equals(site)) {
-                return checkpoint;
+        for (SiteCell cell = firstCell; cell != null; cell = cell.next) {
+            if (cell.getGeneration().site().equals(site)) {
+                return cell.getCheckpoint();
             }
         }
         return null;
     }
 
     void putCheckpoint(Checkpoint checkpoint) {
-        for (int index = 0; index < checkpoints.size(); index++) {
-            if (checkpoints.get(index).getSite().equals(checkpoint.getSite())) {
-                checkpoints.set(index, checkpoint);
+        SiteCell lastCell = null;
+        for (SiteCell cell = firstCell; cell != null; cell = cell.next) {
+            if (cell.getGeneration().site().equals(checkpoint.getSite())) {
+                cell.setCheckpoint(checkpoint);
                 return;
             }
+            lastCell = cell;
         }
-        checkpoints.add(checkpoint);
+        if (lastCell == null) {
+            firstCell = new SiteCell(checkpoint);
+        } else {
+            lastCell.next = new SiteCell(checkpoint);
+        }
+    }
+
+    void clearCheckpoints() {
+        firstCell = null;
     }
 
     /** Returns each site's latest generation. */
     List<Generation> getGenerations() {
-        List<Generation> generations = new ArrayList<>(checkpoints.size() + 1);
+        List<Generation> generations = new ArrayList<>(2);
         Generation unconverted = unconvertedCommit == null ? null : unconvertedCommit.generation();
-        for (Checkpoint checkpoint : checkpoints) {
-            if (unconverted == null || !checkpoint.getSite().equals(unconverted.site())) {
-                generations.add(checkpoint.generation());
+        for (SiteCell cell = firstCell; cell != null; cell = cell.next) {
+            if (unconverted == null || !cell.getGeneration().site().equals(unconverted.site())) {
+                generations.add(cell.getGeneration());
             }
         }
         if (unconverted != null) {

@@ -7,11 +7,13 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 
-/** The clock and the I/O that all shards of a worker share. */
+/** The clock and the I/O that all shards of a worker share. Only {@code commitScheduler} may use {@code commitWriter}; all else belongs to {@code scheduler}. */
 record ShardContext(
         Scheduler scheduler,
         LogReader logs,
         TransactionClient transactions,
         GroupWriter writer,
+        Scheduler commitScheduler,
+        GroupWriter commitWriter,
         OffsetTranslator offsets,
         ProblemRegistry problems) {}

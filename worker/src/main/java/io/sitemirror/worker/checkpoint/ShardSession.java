@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
@@ -40,7 +39,7 @@ final class ShardSession {
     private @Nullable ProducerIdentity producer;
     private long responseNanos = Long.MIN_VALUE;
     private long stateEndOffset;
-    private boolean closed;
+    private volatile boolean closed;
 
     ShardSession(ShardContext context, ShardId shard, Consumer<KafkaException> onFailure) {
         this.context = context;
@@ -85,12 +84,29 @@ final class ShardSession {
         context.transactions().addOffsets(getProducer(), routingGroup, guardTask(onSuccess), this::fail);
     }
 
+    /** Runs a {@link CommitPipeline} on the commit thread. */
     void commitOffsets(
-            String group,
-            Map<TopicPartition, OffsetAndMetadata> offsets,
-            Consumer<Map<TopicPartition, KafkaException>> onResult) {
-        context.writer()
-                .commitOffsets(getProducer(), routingGroup, group, offsets, guardCallback(onResult), this::fail);
+            List<CommitPipeline.Request> requests, Consumer<List<Map<TopicPartition, KafkaException>>> onResults) {
+        ProducerIdentity identity = getProducer();
+        Consumer<KafkaException> onRequestFailure =
+                failure -> context.scheduler().execute(() -> fail(failure));
+        CommitPipeline pipeline = new CommitPipeline(
+                requests,
+                (request, onResult) -> {
+                    if (!closed) {
+                        context.commitWriter()
+                                .commitOffsets(
+                                        identity,
+                                        routingGroup,
+                                        request.group(),
+                                        request.offsets(),
+                                        onResult,
+                                        onRequestFailure);
+                    }
+                },
+                context.commitScheduler(),
+                results -> context.scheduler().execute(guardTask(() -> onResults.accept(results))));
+        context.commitScheduler().execute(pipeline::sendRequests);
     }
 
     /** Appends to the shard's two topics in the open transaction. */

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.checkpoint.PositionQueue.Purpose;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.kafka.group.Subscription;
@@ -22,21 +23,23 @@ final class ShardState {
     record SubscriptionKey(GroupState group, String key) {}
 
     final Map<String, GroupState> groups = new LinkedHashMap<>();
-    final Set<PositionState> positionsToConvert = new LinkedHashSet<>();
-    final Set<PositionState> positionsToExport = new LinkedHashSet<>();
-    final Set<PositionState> positionsToTranslate = new LinkedHashSet<>();
-    final Set<PositionState> positionsToStore = new LinkedHashSet<>();
-    final Set<PositionState> clampedPositionsToStore = new LinkedHashSet<>();
+    final PositionQueue positionsToConvert = new PositionQueue(Purpose.CONVERT);
+    final PositionQueue positionsToExport = new PositionQueue(Purpose.EXPORT);
+    final PositionQueue positionsToTranslate = new PositionQueue(Purpose.TRANSLATE);
+    final PositionQueue clampedPositionsToStore = new PositionQueue(Purpose.STORE_CLAMPED);
+    final Set<PositionBlock> blocksToStore = new LinkedHashSet<>();
     final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
     final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
-    final WaitingPositions waitingPositions = new WaitingPositions();
+    final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
     private final List<PositionState> generationsToStore = new ArrayList<>();
 
     private final Map<TopicPartition, List<PositionState>> positionsByPartition = PartitionMaps.createMap();
     private final Scheduler clock;
+    private final WaitingPositions waitingPositions;
     private MirrorScope scope;
 
-    ShardState(MirrorScope scope, Scheduler clock) {
+    ShardState(MirrorScope scope, Scheduler clock, WaitingPositions waitingPositions) {
+        this.waitingPositions = waitingPositions;
         this.scope = scope;
         this.clock = clock;
     }
@@ -97,15 +100,20 @@ final class ShardState {
     PositionState getOrCreatePosition(String groupName, TopicPartition partition) {
         GroupState group = getOrCreateGroup(groupName);
         PositionState position = group.positions.get(partition);
-        if (position == null) {
-            position = new PositionState(
-                    group, new TopicPartition(partition.topic().intern(), partition.partition()));
-            group.positions.put(position.partition, position);
-            positionsByPartition
-                    .computeIfAbsent(position.partition, unused -> new ArrayList<>(1))
-                    .add(position);
-        }
+        return position == null ? createPosition(group, partition, group.findFreeBlockIndex()) : position;
+    }
+
+    PositionState createPosition(GroupState group, TopicPartition partition, int blockIndex) {
+        PositionState position = new PositionState(group, PartitionMaps.internPartition(partition));
+        group.addPosition(position, blockIndex);
+        positionsByPartition
+                .computeIfAbsent(position.partition, unused -> new ArrayList<>(1))
+                .add(position);
         return position;
+    }
+
+    Set<TopicPartition> getPartitions() {
+        return positionsByPartition.keySet();
     }
 
     List<PositionState> getPositions(TopicPartition partition) {
@@ -114,18 +122,41 @@ final class ShardState {
 
     void removePosition(PositionState position) {
         setUnclamped(position, null);
-        position.checkpoints.clear();
-        position.group.positions.remove(position.partition);
+        position.clearCheckpoints();
+        markChanged(position);
+        position.group.removePosition(position);
         positionsByPartition.computeIfPresent(position.partition, (partition, positions) -> {
             positions.remove(position);
             return positions.isEmpty() ? null : positions;
         });
-        markChanged(position);
     }
 
     /** Deleting a topic deletes its offsets, so a position without one may belong to a new incarnation. */
     void requestTopicCheck(PositionState position) {
         position.topicCheckNanos = clock.getNanoTime();
+    }
+
+    /** Suspends a position until the offset translator reports a change of its partition. */
+    void suspendPosition(PositionState position) {
+        waitingPositions.addPosition(this, position);
+    }
+
+    void resumePosition(PositionState position) {
+        if (position.clamped && position.unconvertedCommit == null) {
+            clampedAdvances.addPosition(position, clock.getNanoTime());
+        } else {
+            requestEvaluation(position);
+        }
+    }
+
+    void close() {
+        waitingPositions.removeShard(this);
+    }
+
+    void requestStore(PositionState position) {
+        if (position.block != null) {
+            blocksToStore.add(position.block);
+        }
     }
 
     void requestEvaluation(PositionState position) {
@@ -152,7 +183,7 @@ final class ShardState {
         if (position.unclamped != null) {
             clampedPositionsToStore.add(position);
         }
-        positionsToStore.add(position);
+        requestStore(position);
     }
 
     /** Applies a commit of the translator. Evaluating it again would advance a clamped position in every transaction. */
@@ -181,7 +212,7 @@ final class ShardState {
         for (PositionState position : group.positions.values()) {
             if (position.displaced) {
                 position.displaced = false;
-                positionsToStore.add(position);
+                requestStore(position);
             }
             if (position.translationState != TranslationState.LOCAL) {
                 positionsToTranslate.add(position);
@@ -211,7 +242,7 @@ final class ShardState {
         position.putCheckpoint(checkpoint);
         position.group.exportNanos = clock.getNanoTime();
         positionsToExport.add(position);
-        positionsToStore.add(position);
+        requestStore(position);
         positionsToTranslate.add(position);
     }
 
@@ -225,7 +256,7 @@ final class ShardState {
 
     /** Makes the committed offset this site's checkpoint, because it is in use here and its source cannot supply it. */
     void adoptCommittedOffset(PositionState position) {
-        String metadata = position.checkpoints.stream()
+        String metadata = position.getCheckpoints().stream()
                 .map(Checkpoint::metadata)
                 .filter(text -> text.hashCode() == position.metadataHash)
                 .findFirst()
@@ -278,19 +309,22 @@ final class ShardState {
     void setUnclamped(PositionState position, @Nullable OriginPosition unclamped) {
         if (!Objects.equals(position.unclamped, unclamped)) {
             position.unclamped = unclamped;
-            positionsToStore.add(position);
+            requestStore(position);
             clampedPositionsToStore.add(position);
         }
     }
 
     /** A removed site sends its checkpoints to no new site, so the site at which the group is active must adopt them. */
     private void retireCheckpointsOfRemovedSites(PositionState position) {
-        position.checkpoints.replaceAll(checkpoint ->
-                scope.configuredSites().contains(checkpoint.getSite()) ? checkpoint : checkpoint.toRetired());
+        for (Checkpoint checkpoint : position.getCheckpoints()) {
+            if (!scope.configuredSites().contains(checkpoint.getSite())) {
+                position.putCheckpoint(checkpoint.toRetired());
+            }
+        }
     }
 
     private void markChanged(PositionState position) {
-        positionsToStore.add(position);
+        requestStore(position);
         requestEvaluation(position);
     }
 }

@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +28,7 @@ final class ShardSupervisor {
     private static final long CONTINUITY_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
     private final Map<ShardId, Task> tasks = new LinkedHashMap<>();
+    private final WaitingPositions waitingPositions = new WaitingPositions();
     private final ShardContext context;
     private final Membership membership;
     private final Consumer<Checkpoint> onTranslated;
@@ -60,6 +63,15 @@ final class ShardSupervisor {
     /** Returns the assigned shards, including those that are loading or have failed. */
     List<PositionShard> getShards() {
         return tasks.values().stream().map(task -> task.shard).toList();
+    }
+
+    /** Queues the waiting positions in {@code changed}, and all positions in {@code invalidated}. */
+    void onPartitionsChanged(Set<TopicPartition> changed, Set<TopicPartition> invalidated) {
+        changed.forEach(waitingPositions::resumePositions);
+        for (PositionShard shard : getShards()) {
+            invalidated.forEach(
+                    partition -> shard.state.getPositions(partition).forEach(shard.state::requestEvaluation));
+        }
     }
 
     void runTick(Duration refreshInterval) {
@@ -106,7 +118,8 @@ final class ShardSupervisor {
         }
 
         private PositionShard startShard() {
-            PositionShard newShard = new PositionShard(context, id, scope, onTranslated, this::onFailure);
+            PositionShard newShard =
+                    new PositionShard(context, id, scope, waitingPositions, onTranslated, this::onFailure);
             newShard.start(continuityDeadlineNanos);
             return newShard;
         }

@@ -16,7 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,22 +29,13 @@ import org.jspecify.annotations.Nullable;
 final class StateCodec {
     private static final byte FORMAT_VERSION = 1;
 
-    /** Partitions per record, which keeps a record with the longest metadata below the topic's message limit. */
-    private static final int BLOCK_SIZE = 16;
-
-    private record Block(GroupState group, String topic, int index) {}
-
     private StateCodec() {}
 
     /** Returns the records for all changes since the last call, followed by {@code progress}. */
     static List<KeyValue> drainChanges(ShardState state, StoredShardProgress progress) {
-        Set<Block> blocks = new LinkedHashSet<>();
-        for (PositionState position : ShardState.drainQueue(state.positionsToStore)) {
-            blocks.add(
-                    new Block(position.group, position.partition.topic(), position.partition.partition() / BLOCK_SIZE));
-        }
         List<KeyValue> records = new ArrayList<>();
-        blocks.forEach(block -> records.add(encodeBlock(block)));
+        IdentityHashMap<Generation, CheckpointGeneration> generations = new IdentityHashMap<>();
+        ShardState.drainQueue(state.blocksToStore).forEach(block -> records.add(encodeBlock(block, generations)));
         ShardState.drainQueue(state.subscriptionsToStore)
                 .forEach(key -> records.add(encodeSubscription(key.group(), key.key())));
         records.add(createRecord(StoredCheckpointKey.newBuilder().setProgress(true), progress));
@@ -53,7 +44,7 @@ final class StateCodec {
 
     /** Returns the records of {@link ClampedPosition#TOPIC} for all changes since the last call. */
     static List<KeyValue> drainClampedChanges(ShardState state) {
-        return ShardState.drainQueue(state.clampedPositionsToStore).stream()
+        return state.clampedPositionsToStore.drain().stream()
                 .map(position -> new KeyValue(
                         ClampedPosition.encodeKey(position.group.name, position.partition),
                         position.unclamped == null
@@ -79,18 +70,24 @@ final class StateCodec {
                         key.getSubscription(),
                         new Subscription(
                                 stored.getHasMembers(), Set.copyOf(stored.getTopicsList()), stored.getPattern()));
-            } else if (key.hasTopic()) {
+            } else if (key.hasBlockIndex()) {
                 StoredPositionBlock block = StoredPositionBlock.parseFrom(value);
                 BlockTables tables = new BlockTables(
+                        block.getTopicsList(),
                         block.getGenerationsList().stream()
                                 .map(stored -> generations.computeIfAbsent(stored, Generation::fromProto))
                                 .toList(),
                         block.getTopicIdsList().stream()
                                 .map(TopicIds::fromProto)
                                 .toList());
+                GroupState group = state.getOrCreateGroup(key.getGroup());
                 for (Position stored : block.getPositionsList()) {
-                    PositionState position = state.getOrCreatePosition(
-                            key.getGroup(), new TopicPartition(key.getTopic(), stored.getPartition()));
+                    TopicPartition partition =
+                            new TopicPartition(tables.topics().get(stored.getTopicIndex()), stored.getPartition());
+                    if (group.positions.containsKey(partition)) {
+                        throw new IOException("Group " + group.name + " has two positions in " + partition);
+                    }
+                    PositionState position = state.createPosition(group, partition, key.getBlockIndex());
                     tables.restorePosition(stored, position);
                     if (position.committedOffset == PositionState.NO_OFFSET || position.unconvertedCommit != null) {
                         state.requestTopicCheck(position);
@@ -101,23 +98,19 @@ final class StateCodec {
         return progress;
     }
 
-    private static KeyValue encodeBlock(Block block) {
+    private static KeyValue encodeBlock(PositionBlock block, Map<Generation, CheckpointGeneration> generations) {
         StoredPositionBlock.Builder value = StoredPositionBlock.newBuilder();
-        BlockTables tables = new BlockTables(new ArrayList<>(), new ArrayList<>());
-        for (int index = 0; index < BLOCK_SIZE; index++) {
-            PositionState position =
-                    block.group().positions.get(new TopicPartition(block.topic(), block.index() * BLOCK_SIZE + index));
-            if (position != null) {
-                value.addPositions(tables.encodePosition(position));
-            }
+        BlockTables tables = new BlockTables(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        for (PositionState position : block.positions) {
+            value.addPositions(tables.encodePosition(position));
         }
-        tables.generations().forEach(generation -> value.addGenerations(generation.toProto()));
+        value.addAllTopics(tables.topics());
+        tables.generations()
+                .forEach(generation ->
+                        value.addGenerations(generations.computeIfAbsent(generation, Generation::toProto)));
         tables.topicIds().forEach(topicId -> value.addTopicIds(TopicIds.toProto(topicId)));
         return createRecord(
-                StoredCheckpointKey.newBuilder()
-                        .setGroup(block.group().name)
-                        .setTopic(block.topic())
-                        .setBlockIndex(block.index()),
+                StoredCheckpointKey.newBuilder().setGroup(block.group.name).setBlockIndex(block.index),
                 value.getPositionsCount() == 0 ? null : value.build());
     }
 
@@ -155,9 +148,10 @@ final class StateCodec {
     }
 
     /** The values that the positions of one block share. */
-    private record BlockTables(List<Generation> generations, List<Uuid> topicIds) {
+    private record BlockTables(List<String> topics, List<Generation> generations, List<Uuid> topicIds) {
         Position encodePosition(PositionState position) {
             Position.Builder stored = Position.newBuilder()
+                    .setTopicIndex(findOrAdd(topics, position.partition.topic()))
                     .setPartition(position.partition.partition())
                     .setCommittedOffset(position.committedOffset)
                     .setMetadataHash(position.metadataHash)
@@ -167,7 +161,7 @@ final class StateCodec {
                     .setRewindCheckpointLost(position.rewindCheckpointLost)
                     .setRetirementTimeMs(position.retirementTimeMs);
             position.history.writeTo(stored);
-            for (Checkpoint checkpoint : position.checkpoints) {
+            for (Checkpoint checkpoint : position.getCheckpoints()) {
                 stored.addCheckpoints(encodeOrigin(checkpoint.position())
                         .setGenerationIndex(findOrAdd(generations, checkpoint.generation()))
                         .setMetadata(checkpoint.metadata()));

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -47,8 +46,8 @@ final class TranslationPlanner {
                     write -> write.local().offset())
             .thenComparingLong(write -> write.checkpoint().position().offset());
 
-    private final Set<PositionState> deferredPositions = new LinkedHashSet<>();
-    private final Set<PositionState> rejectedPositions = new LinkedHashSet<>();
+    private final PositionQueue deferredPositions = new PositionQueue(PositionQueue.Purpose.RETRY_DEFERRED);
+    private final PositionQueue rejectedPositions = new PositionQueue(PositionQueue.Purpose.RETRY_REJECTED);
     private final ShardState state;
     private final ShardSummary summary;
     private final OffsetTranslator offsets;
@@ -104,24 +103,27 @@ final class TranslationPlanner {
         long nowNanos = clock.getNanoTime();
         if (nowNanos >= retryNanos) {
             retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
-            state.positionsToTranslate.addAll(ShardState.drainQueue(deferredPositions));
+            state.positionsToTranslate.addAll(deferredPositions.drain());
         }
         if (nowNanos >= rejectionRetryNanos) {
             rejectionRetryNanos = nowNanos + REJECTION_RETRY_INTERVAL_NANOS;
-            state.positionsToTranslate.addAll(ShardState.drainQueue(rejectedPositions));
+            state.positionsToTranslate.addAll(rejectedPositions.drain());
         }
+        state.clampedAdvances.releaseDueGroups(nowNanos);
         List<Write> writes = new ArrayList<>();
         Set<GroupState> groups = new HashSet<>();
         while (!state.positionsToTranslate.isEmpty()
                 && writes.size() < MAX_WRITES_PER_TRANSACTION
                 && groups.size() < MAX_GROUPS_PER_TRANSACTION) {
-            PositionState position = state.positionsToTranslate.iterator().next();
+            PositionState position = state.positionsToTranslate.getFirst();
             Write write = rejectedPositions.contains(position) ? null : evaluatePosition(position);
-            state.positionsToTranslate.remove(position);
+            state.positionsToTranslate.removeFirst();
             evaluationCount++;
             if (write != null) {
                 writes.add(write);
-                groups.add(position.group);
+                if (groups.add(position.group)) {
+                    state.clampedAdvances.releaseGroup(position.group);
+                }
             }
         }
         return writes;
@@ -158,7 +160,7 @@ final class TranslationPlanner {
     }
 
     /** Returns the positions that wait for the activity timeout or for an application's transaction. */
-    Set<PositionState> getDeferredPositions() {
+    PositionQueue getDeferredPositions() {
         return deferredPositions;
     }
 
@@ -236,7 +238,7 @@ final class TranslationPlanner {
         Write write = position.confirmTopic(offsets) ? findLowestTranslation(position, selection) : null;
         if (write == null) {
             position.clamped = false;
-            state.waitingPositions.addPosition(position);
+            state.suspendPosition(position);
             summary.setState(
                     position,
                     TranslationState.PENDING,
@@ -317,7 +319,7 @@ final class TranslationPlanner {
         LocalPosition local = offsets.toLocal(position.partition, checkpoint.position());
         position.clamped = local != null && local.kind() == LocalPosition.Kind.CLAMPED;
         if (local == null || position.clamped) {
-            state.waitingPositions.addPosition(position);
+            state.suspendPosition(position);
         }
         return local == null ? null : new Write(position, checkpoint, local, position.recordOffset);
     }

@@ -2,14 +2,10 @@ package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.worker.checkpoint.TranslationPlanner.Write;
 import io.sitemirror.worker.proto.StoredShardProgress;
-import io.sitemirror.worker.runtime.Scheduler;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -33,27 +29,16 @@ final class TranslationTransaction {
 
     private static final int RECORD_OVERHEAD = 80;
 
-    /** Requests that a slow broker has not taken by then move to the next transaction, so that this one does not time out. */
-    private static final long SEND_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
-
-    /** Each concurrent request needs a connection, so they are spread over this many round trips. */
-    private static final int ROUND_TRIP_COUNT = 3;
-
-    private static final int MAX_PENDING_REQUESTS = 32;
-
     private final List<Write> acceptedWrites = new ArrayList<>();
-    private final Queue<List<Write>> unsentRequests = new ArrayDeque<>();
+    private final List<List<Write>> writesByRequest = new ArrayList<>();
     private final List<Write> writes;
     private final ShardSession session;
-    private final Scheduler clock;
-    private final long sendDeadlineNanos;
     private final ShardState state;
     private final OffsetsTail tail;
     private final TranslationPlanner planner;
     private final Supplier<StoredShardProgress> progress;
-    private int pendingRequestCount = 1;
     private int readWriteCount;
-    private int maxPendingRequestCount;
+    private boolean responsesReceived;
     private boolean shortened;
     private boolean decided;
     private boolean committed;
@@ -63,15 +48,12 @@ final class TranslationTransaction {
     TranslationTransaction(
             List<Write> writes,
             ShardSession session,
-            Scheduler clock,
             ShardState state,
             OffsetsTail tail,
             TranslationPlanner planner,
             Supplier<StoredShardProgress> progress) {
         this.writes = writes;
         this.session = session;
-        this.clock = clock;
-        sendDeadlineNanos = clock.getNanoTime() + SEND_TIMEOUT_NANOS;
         this.state = state;
         this.tail = tail;
         this.planner = planner;
@@ -82,16 +64,19 @@ final class TranslationTransaction {
         session.beginTransaction(() -> {
             writes.stream()
                     .collect(Collectors.groupingBy(
-                            write -> write.position().group.name, LinkedHashMap::new, Collectors.toList()))
+                            write -> write.position().group, LinkedHashMap::new, Collectors.toList()))
                     .forEach(this::queueRequests);
-            maxPendingRequestCount = Math.min(1 + unsentRequests.size() / ROUND_TRIP_COUNT, MAX_PENDING_REQUESTS);
-            continueRequests();
+            session.commitOffsets(
+                    writesByRequest.stream()
+                            .map(TranslationTransaction::createRequest)
+                            .toList(),
+                    this::applyResults);
         });
     }
 
     /** Continues with step 3 once all responses have arrived and the tail has read all accepted offsets. */
     void decideIfReady() {
-        if (decided || markerRead || pendingRequestCount > 0) {
+        if (decided || markerRead || !responsesReceived) {
             return;
         }
         for (; readWriteCount < acceptedWrites.size(); readWriteCount++) {
@@ -148,58 +133,55 @@ final class TranslationTransaction {
         return acceptedWrites;
     }
 
-    /**
-     * Sends one request at a time until the broker has appended one. Until then it verifies each with the transaction
-     * coordinator, and fails a pending verification when another of the same transactional ID arrives.
-     */
-    private void continueRequests() {
-        pendingRequestCount--;
-        if (!unsentRequests.isEmpty() && !acceptedWrites.isEmpty() && clock.getNanoTime() > sendDeadlineNanos) {
-            shortened = true;
-            unsentRequests.forEach(request -> request.forEach(write -> state.requestEvaluation(write.position())));
-            unsentRequests.clear();
-        }
-        while (!unsentRequests.isEmpty()
-                && pendingRequestCount < (acceptedWrites.isEmpty() ? 1 : maxPendingRequestCount)) {
-            sendRequest(unsentRequests.remove());
-        }
-        decideIfReady();
-    }
-
-    private void queueRequests(String group, List<Write> groupWrites) {
-        int startIndex = 0;
-        int size = 0;
-        for (int index = 0; index < groupWrites.size(); index++) {
-            Write write = groupWrites.get(index);
-            size += RECORD_OVERHEAD
-                    + group.length()
-                    + write.position().partition.topic().length()
-                    + write.checkpoint().metadata().length();
-            if (size >= MAX_REQUEST_SIZE || index == groupWrites.size() - 1) {
-                unsentRequests.add(groupWrites.subList(startIndex, index + 1));
-                startIndex = index + 1;
-                size = 0;
-            }
-        }
-    }
-
-    private void sendRequest(List<Write> requestWrites) {
-        String group = requestWrites.get(0).position().group.name;
-        Map<TopicPartition, OffsetAndMetadata> offsets = new LinkedHashMap<>();
-        requestWrites.forEach(write -> offsets.put(
-                write.position().partition,
-                new OffsetAndMetadata(write.local().offset(), write.checkpoint().metadata())));
-        pendingRequestCount++;
-        session.commitOffsets(group, offsets, rejections -> {
-            for (Write write : requestWrites) {
-                KafkaException rejection = rejections.get(write.position().partition);
+    private void applyResults(List<Map<TopicPartition, KafkaException>> rejectionsByRequest) {
+        int sentCount = rejectionsByRequest.size();
+        for (int index = 0; index < sentCount; index++) {
+            for (Write write : writesByRequest.get(index)) {
+                KafkaException rejection = rejectionsByRequest.get(index).get(write.position().partition);
                 if (rejection == null) {
                     acceptedWrites.add(write);
                 } else {
                     planner.rejectWrite(write, rejection);
                 }
             }
-            continueRequests();
-        });
+        }
+        shortened = sentCount < writesByRequest.size();
+        if (shortened) {
+            state.positionsToTranslate.prependAll(writesByRequest.stream()
+                    .skip(sentCount)
+                    .flatMap(List::stream)
+                    .map(Write::position)
+                    .toList());
+        }
+        responsesReceived = true;
+        decideIfReady();
+    }
+
+    private void queueRequests(GroupState group, List<Write> groupWrites) {
+        int startIndex = 0;
+        int size = 0;
+        for (int index = 0; index < groupWrites.size(); index++) {
+            Write write = groupWrites.get(index);
+            size += RECORD_OVERHEAD
+                    + group.name.length()
+                    + write.position().partition.topic().length()
+                    + write.checkpoint().metadata().length();
+            if (size >= MAX_REQUEST_SIZE || index == groupWrites.size() - 1) {
+                writesByRequest.add(groupWrites.subList(startIndex, index + 1));
+                startIndex = index + 1;
+                size = 0;
+            }
+        }
+    }
+
+    private static CommitPipeline.Request createRequest(List<Write> requestWrites) {
+        Map<TopicPartition, OffsetAndMetadata> offsets = new LinkedHashMap<>();
+        for (Write write : requestWrites) {
+            offsets.put(
+                    write.position().partition,
+                    new OffsetAndMetadata(
+                            write.local().offset(), write.checkpoint().metadata()));
+        }
+        return new CommitPipeline.Request(requestWrites.get(0).position().group.name, offsets);
     }
 }

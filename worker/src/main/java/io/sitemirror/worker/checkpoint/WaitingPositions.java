@@ -5,33 +5,36 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 
-/** The positions of a shard that got a null or clamped result from the offset translator. */
+/** The positions of all of a worker's shards that got a null or clamped result from the offset translator. */
 final class WaitingPositions {
-    private final Map<TopicPartition, List<PositionState>> positions = PartitionMaps.createMap();
+    private record Waiter(ShardState state, PositionState position) {}
 
-    void addPosition(PositionState position) {
+    private final Map<TopicPartition, List<Waiter>> waiters = PartitionMaps.createMap();
+
+    void addPosition(ShardState state, PositionState position) {
         if (!position.waiting) {
             position.waiting = true;
-            positions
-                    .computeIfAbsent(position.partition, unused -> new ArrayList<>(1))
-                    .add(position);
+            waiters.computeIfAbsent(position.partition, unused -> new ArrayList<>(4))
+                    .add(new Waiter(state, position));
         }
     }
 
-    /** Removes the positions in {@code partitions} and passes them to {@code action}. */
-    void removePositions(Set<TopicPartition> partitions, Consumer<PositionState> action) {
-        List<TopicPartition> matches = positions.size() < partitions.size()
-                ? positions.keySet().stream().filter(partitions::contains).toList()
-                : partitions.stream().filter(positions::containsKey).toList();
-        for (TopicPartition partition : matches) {
-            for (PositionState position : Objects.requireNonNull(positions.remove(partition))) {
-                position.waiting = false;
-                action.accept(position);
-            }
+    /** Returns the positions in {@code partition} to their shards' queues. */
+    void resumePositions(TopicPartition partition) {
+        for (Waiter waiter : Objects.requireNonNullElse(waiters.remove(partition), List.<Waiter>of())) {
+            waiter.position().waiting = false;
+            waiter.state().resumePosition(waiter.position());
+        }
+    }
+
+    void removeShard(ShardState state) {
+        for (TopicPartition partition : state.getPartitions()) {
+            waiters.computeIfPresent(partition, (key, partitionWaiters) -> {
+                partitionWaiters.removeIf(waiter -> waiter.state().equals(state));
+                return partitionWaiters.isEmpty() ? null : partitionWaiters;
+            });
         }
     }
 }

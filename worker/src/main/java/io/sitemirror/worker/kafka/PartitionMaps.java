@@ -27,7 +27,21 @@ public final class PartitionMaps {
         }
     };
 
+    /** A direct-mapped cache. Races are harmless, because the elements are immutable. */
+    private static final @Nullable TopicPartition[] INSTANCES = new TopicPartition[1 << 18];
+
     private PartitionMaps() {}
+
+    /** Returns an equal partition that is usually the same instance, so that it takes no memory and compares quickly. */
+    public static TopicPartition internPartition(TopicPartition partition) {
+        int index = STRATEGY.hashCode(partition) & (INSTANCES.length - 1);
+        TopicPartition instance = INSTANCES[index];
+        if (instance == null || !instance.equals(partition)) {
+            instance = new TopicPartition(partition.topic().intern(), partition.partition());
+            INSTANCES[index] = instance;
+        }
+        return instance;
+    }
 
     public static <V> Map<TopicPartition, V> createMap() {
         return new Object2ObjectLinkedOpenCustomHashMap<>(1, STRATEGY);

@@ -27,6 +27,9 @@ final class SiteTranslator implements OffsetTranslator {
     /** A metadata response lists every partition, and a stream of new groups would request one after another. */
     private static final long TOPIC_CHECK_GAP_NANOS = Duration.ofMillis(200).toNanos();
 
+    private static final long TOPIC_CHECK_GAP_PER_PARTITION_NANOS = 50_000;
+    private static final long MAX_TOPIC_CHECK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final Scheduler scheduler;
     private final LogReader reader;
     private final LeaderEpochs leaderEpochs;
@@ -100,7 +103,10 @@ final class SiteTranslator implements OffsetTranslator {
         // Creating the translator includes its topic in the update.
         if (getTranslator(partition) != null && !topicCheckScheduled) {
             topicCheckScheduled = true;
-            long delayNanos = metadataUpdateNanos + TOPIC_CHECK_GAP_NANOS - scheduler.getNanoTime();
+            long gapNanos = Math.min(
+                    TOPIC_CHECK_GAP_NANOS + translators.size() * TOPIC_CHECK_GAP_PER_PARTITION_NANOS,
+                    MAX_TOPIC_CHECK_GAP_NANOS);
+            long delayNanos = metadataUpdateNanos + gapNanos - scheduler.getNanoTime();
             scheduler.schedule(Duration.ofNanos(Math.max(0, delayNanos)), () -> {
                 topicCheckScheduled = false;
                 leaderEpochs.requestUpdate();

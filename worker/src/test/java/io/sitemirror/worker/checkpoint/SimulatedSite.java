@@ -57,6 +57,8 @@ final class SimulatedSite {
                     cluster.createLogReader(process),
                     cluster.createTransactionClient(process),
                     coordinator.createWriter(process),
+                    process,
+                    coordinator.createWriter(process),
                     mesh.translatorDecorator.apply(this),
                     problems);
             mirror = new PositionMirror(

@@ -164,7 +164,8 @@ public final class GroupRecordDecoder {
         }
 
         String readText() {
-            return new String(readArray(flexible ? readLength() : Math.max(0, readShort())), StandardCharsets.UTF_8);
+            int length = flexible ? readLength() : Math.max(0, readShort());
+            return length == 0 ? "" : new String(readArray(length), StandardCharsets.UTF_8);
         }
 
         Set<String> readTexts() {
