@@ -23,7 +23,8 @@ public final class NorthOutage {
         experiment.runFor(stepInterval);
 
         experiment.printStep("Restarting North");
-        faults.startSite(NORTH);
+        faults.startSiteAndLoadGroups(NORTH);
+        experiment.printStep("North's brokers have loaded their groups; waiting for the import of positions");
         if (experiment.getTestbed().getOptions().replicator().isMirrorMaker()) {
             // MirrorMaker 2 has no readiness endpoint.
             experiment.waitUntilCopiesAreCurrent();

@@ -49,6 +49,17 @@ public final class SiteFaults {
         checker.endOutage(Kind.SITE, getIndex(site), experiment.getTimeMs());
     }
 
+    /** Starts a site whose coordinators have long logs. Checkpoint age counts from when they answer {@code OffsetFetch}. */
+    void startSiteAndLoadGroups(String site) throws InterruptedException {
+        checker.beginOutage(Kind.COORDINATOR, getIndex(site), experiment.getTimeMs());
+        startSite(site);
+        experiment.waitUntil(
+                "the group coordinators of " + site + " answer",
+                READY_TIMEOUT,
+                () -> experiment.getWorkload().areCoordinatorsAvailable(getIndex(site)));
+        checker.endOutage(Kind.COORDINATOR, getIndex(site), experiment.getTimeMs());
+    }
+
     /** Waits until the site's {@code /ready} endpoint reports that it has imported all positions. */
     public void waitUntilReady(String site) throws InterruptedException {
         waitUntilReady(experiment, testbed.getWorkerHttpUri(site, 0));

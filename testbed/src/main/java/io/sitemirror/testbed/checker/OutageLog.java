@@ -16,6 +16,8 @@ public final class OutageLog {
         LINK,
         /** The site's brokers, and therefore also mirroring from and to it. */
         SITE,
+        /** The group coordinators of a restarted site, while they load their logs. Producers are unaffected. */
+        COORDINATOR,
         /** One broker, until others lead its partitions. Clients keep writing, committing and reading. */
         BROKER
     }

@@ -4,10 +4,12 @@ import io.sitemirror.testbed.checker.GroupHistory;
 import io.sitemirror.testbed.checker.PartitionHistory;
 import io.sitemirror.worker.kafka.BrokerClient;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Node;
@@ -57,8 +59,7 @@ final class GroupOffsetClient {
         Node leader = partitionCount == null
                 ? null
                 : cluster.leaderFor(new TopicPartition(
-                        Topic.GROUP_METADATA_TOPIC_NAME,
-                        Utils.abs(group.getGroupId().hashCode()) % partitionCount));
+                        Topic.GROUP_METADATA_TOPIC_NAME, getOffsetsPartition(group, partitionCount)));
         if (leader == null) {
             brokers.getMetadata().addTopic(Topic.GROUP_METADATA_TOPIC_NAME);
             brokers.getMetadata().requestUpdate(false);
@@ -120,6 +121,30 @@ final class GroupOffsetClient {
                     onCompletion.accept(result);
                 },
                 failure -> onCompletion.accept(Map.of()));
+    }
+
+    /** Fetches one of {@code groups} per offsets partition, and tells {@code onCompletion} whether none had an error. */
+    void probeCoordinators(List<GroupHistory> groups, Consumer<Boolean> onCompletion) {
+        Integer partitionCount = brokers.getMetadata().fetch().partitionCountForTopic(Topic.GROUP_METADATA_TOPIC_NAME);
+        Map<Integer, GroupHistory> probes = new HashMap<>();
+        groups.forEach(
+                group -> probes.put(getOffsetsPartition(group, Objects.requireNonNullElse(partitionCount, 1)), group));
+        List<Boolean> results = new ArrayList<>();
+        for (GroupHistory group : probes.values()) {
+            fetchOffsets(List.of(group), false, offsets -> {
+                results.add(offsets.containsKey(group));
+                if (results.size() == probes.size()) {
+                    onCompletion.accept(!results.contains(false));
+                }
+            });
+        }
+        if (probes.isEmpty()) {
+            onCompletion.accept(true);
+        }
+    }
+
+    private static int getOffsetsPartition(GroupHistory group, int partitionCount) {
+        return Utils.abs(group.getGroupId().hashCode()) % partitionCount;
     }
 
     private OffsetFetchRequestGroup createFetchGroup(GroupHistory group) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,15 @@ public final class Workload implements AutoCloseable {
                 names.indexOf(homeSite),
                 targetSites.stream().map(names::indexOf).toList(),
                 move);
+    }
+
+    /** Returns whether {@code OffsetFetch} succeeds at {@code site} for the groups of every offsets partition. */
+    public boolean areCoordinatorsAvailable(int site) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        SiteClients clients = sites.get(site);
+        clients.eventLoop()
+                .execute(() -> clients.groupOffsets().probeCoordinators(context.checker.getGroups(), result::complete));
+        return result.join();
     }
 
     /** Throws if a client has ended with an exception. */
