@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Subscribes this worker's shards to the checkpoints of one other site, with one connection per position owner there.
+ * Subscribes this worker's shards to the checkpoints of one other site, with one connection per owner of their groups there.
  *
  * <p>A source shard's checkpoints are accepted only from its assigned owner, and each change of owner or connection
  * starts with the full state, so a delayed update of a previous owner cannot replace a newer one.
@@ -65,7 +65,8 @@ final class SiteImporter {
         owners = newOwners;
         targets = newTargets;
         targets.values().forEach(shard -> targetShardCount = shard.id.count());
-        Set<WorkerInfo> workers = new LinkedHashSet<>(targets.isEmpty() ? List.of() : owners);
+        Set<WorkerInfo> workers = new LinkedHashSet<>();
+        targets.values().forEach(shard -> getSourceShards(shard).forEach(index -> workers.add(owners.get(index))));
         for (Session session : List.copyOf(sessions.values())) {
             if (!workers.contains(session.worker)) {
                 session.connection.close();
@@ -79,21 +80,23 @@ final class SiteImporter {
     @Nullable
     Long getReceivedNanos(PositionShard shard) {
         long receivedNanos = Long.MAX_VALUE;
-        for (int index = 0; index < owners.size(); index++) {
-            // With equal shard counts, a group has the same shard at both sites.
-            if (owners.size() != targetShardCount || index == shard.id.index()) {
-                Coverage coverage = coverageBySourceShard.get(index);
-                if (coverage == null || !shard.equals(coverage.targets().get(shard.id.index()))) {
-                    return null;
-                }
-                receivedNanos = Math.min(receivedNanos, coverage.completeNanos());
+        for (int index : getSourceShards(shard).toArray()) {
+            Coverage coverage = coverageBySourceShard.get(index);
+            if (coverage == null || !shard.equals(coverage.targets().get(shard.id.index()))) {
+                return null;
             }
+            receivedNanos = Math.min(receivedNanos, coverage.completeNanos());
         }
         return owners.isEmpty() ? null : receivedNanos;
     }
 
     void close() {
         setEndpoints(List.of(), Map.of());
+    }
+
+    /** Returns the source's shards that can hold groups of {@code shard}. With equal shard counts, a group has the same shard at both sites. */
+    private IntStream getSourceShards(PositionShard shard) {
+        return owners.size() == targetShardCount ? IntStream.of(shard.id.index()) : IntStream.range(0, owners.size());
     }
 
     private static ByteString encodeBits(IntStream indexes) {
