@@ -5,6 +5,8 @@ metadata:
   name: sitemirror
 spec:
   replicas: 3
+  # A new worker takes over its shards in steps.
+  minReadySeconds: 30
   selector:
     matchLabels: {app: sitemirror}
   template:

@@ -6,6 +6,7 @@ import io.sitemirror.worker.checkpoint.PositionsClient;
 import io.sitemirror.worker.config.ConfigReloader;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.GroupMembership;
+import io.sitemirror.worker.coordination.WarmUp;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.http.HttpEndpoints;
 import io.sitemirror.worker.http.StatusService;
@@ -36,6 +37,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,8 +74,9 @@ final class Worker {
         CatalogStore catalogStore =
                 register(CatalogStore.start(site, config, clients, admin, internalTopics, problems));
         ObservableValue<TopicCatalog> catalog = catalogStore.getCatalog();
+        WarmUp warmUp = new WarmUp();
         GroupMembership membership =
-                GroupMembership.start(site, self, config, clients, transport, catalogStore, problems);
+                GroupMembership.start(site, self, config, clients, transport, catalogStore, problems, warmUp);
         register(LinkBudgets.start(site, config, transport, transport.getPacers(), membership, problems));
         register(TopicManager.start(
                 site,
@@ -104,13 +107,12 @@ final class Worker {
 
         ScheduledExecutorService operations =
                 Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "operations"));
-        WorkerReporter reporter = new WorkerReporter(
-                () -> new WorkerSample(
-                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-                        sink.getStatus(),
-                        checkpoints.getStatus(),
-                        transport.getTraffic()),
-                problems);
+        Supplier<WorkerSample> sampler = () -> new WorkerSample(
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                sink.getStatus(),
+                checkpoints.getStatus(),
+                transport.getTraffic());
+        WorkerReporter reporter = new WorkerReporter(sampler, problems);
         StatusService status = new StatusService(site, config, transport, membership, reporter);
         PositionsClient positions = new PositionsClient(transport, site, List.of(addresses.advertised()));
         operations.scheduleWithFixedDelay(reporter::recordSample, 0, 1, TimeUnit.SECONDS);
@@ -119,6 +121,8 @@ final class Worker {
                 0,
                 400,
                 TimeUnit.MILLISECONDS);
+        warmUp.start(
+                operations, sampler, () -> membership.getAssignments().get().containsKey(site));
         status.serve(operations);
         register(CompatibilityTopics.start(new CompatibilityTopics.Context(
                 site,

@@ -50,7 +50,8 @@ final class AssignmentCodec {
                 .setWorker(encodeWorker(member.worker()))
                 .addAllOrigins(member.origins())
                 .setAssignmentGeneration(member.generation())
-                .setJoinedGeneration(joinedGeneration);
+                .setJoinedGeneration(joinedGeneration)
+                .setCapacityPercent(member.capacityPercent());
         member.ownedShards().forEach((pool, shards) -> message.putOwnedShards(pool, encodeIndexes(shards)));
         return message.build().toByteArray();
     }
@@ -64,7 +65,8 @@ final class AssignmentCodec {
                     decodeWorker(message.getWorker()),
                     Set.copyOf(message.getOriginsList()),
                     message.getAssignmentGeneration(),
-                    ownedShards);
+                    ownedShards,
+                    message.hasCapacityPercent() ? message.getCapacityPercent() : WarmUp.FULL_CAPACITY_PERCENT);
         } catch (IllegalArgumentException e) {
             throw new IOException("Invalid member metadata: " + e.getMessage(), e);
         }

@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * JOINING -> SYNCING  the coordinator ended the join phase
  * SYNCING -> STABLE   the assignment names this incarnation and matches its configuration
  * SYNCING -> JOINING  it does not, or the request failed
- * STABLE  -> JOINING  the coordinator reports a rebalance or an eviction, or the configured sites changed
+ * STABLE  -> JOINING  the coordinator reports a rebalance or an eviction, the configured sites changed,
+ *                     or this worker has capacity for more shards
  * any     -> LEFT     the worker shuts down
  * </pre>
  *
@@ -64,6 +65,7 @@ final class GroupMember {
     private int generation = NO_GENERATION;
     private @Nullable SiteAssignment assignment;
     private Set<String> joinedOrigins = Set.of();
+    private int evaluatedCapacityPercent;
     private long reachableUntilNanos;
     private boolean heartbeatInFlight;
     private boolean syncInFlight;
@@ -95,8 +97,10 @@ final class GroupMember {
     void joinGroup() {
         enterState(State.JOINING);
         joinedOrigins = context.getOtherSites();
-        byte[] metadata =
-                AssignmentCodec.encodeMember(Member.of(context.self(), joinedOrigins, assignment), generation);
+        evaluatedCapacityPercent = context.capacityPercent().getAsInt();
+        byte[] metadata = AssignmentCodec.encodeMember(
+                Member.of(context.self(), joinedOrigins, assignment).withCapacity(evaluatedCapacityPercent),
+                generation);
         protocol.joinGroup(memberId, metadata, ignoreIfStale(this::onJoined), ignoreIfStale(this::onFailure));
     }
 
@@ -139,6 +143,17 @@ final class GroupMember {
     void confirmAssignment(Consumer<SiteAssignment> callback) {
         pendingConfirmations.add(callback);
         sendConfirmationRequest();
+    }
+
+    /** Starts a rebalance if this worker's capacity has grown enough to move a shard to it. */
+    void checkCapacity() {
+        int capacityPercent = context.capacityPercent().getAsInt();
+        if (state == State.STABLE && assignment != null && capacityPercent != evaluatedCapacityPercent) {
+            evaluatedCapacityPercent = capacityPercent;
+            if (ShardAssignor.canGainShard(assignment, context.self(), capacityPercent)) {
+                joinGroup();
+            }
+        }
     }
 
     void onConfigChange() {

@@ -54,10 +54,11 @@ public final class GroupMembership implements Membership, AutoCloseable {
             KafkaClients clients,
             Transport transport,
             SiteRegistry registry,
-            ProblemRegistry problems) {
+            ProblemRegistry problems,
+            WarmUp warmUp) {
         KafkaEventLoop eventLoop = clients.startEventLoop("membership");
         return new GroupMembership(
-                new WorkerContext(site, self, config, eventLoop, transport, problems),
+                new WorkerContext(site, self, config, eventLoop, transport, problems, warmUp::getCapacityPercent),
                 registry,
                 new BrokerGroupProtocol(eventLoop, GROUP_ID, self.address().toString()),
                 eventLoop::close);

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Within a pool, the shard counts of eligible workers differ by at most one, and no more shards move than that
  * requires. Remainders that stickiness does not decide go to the workers with the fewest shards of all pools.
+ *
+ * <p>The exception is a worker during its {@link WarmUp}, provided that another has completed its own. It takes over shards of
+ * running workers only up to its capacity, but keeps what it has and gets its part of the shards without an owner.
  */
 final class ShardAssignor {
     /**
@@ -27,12 +30,18 @@ final class ShardAssignor {
      * @param origins the other sites in its configuration; it is eligible for their sink shards only
      * @param generation the generation in which it had {@code ownedShards}
      * @param ownedShards shard indexes by pool name
+     * @param capacityPercent the percentage of an equal share that it can take over from running workers
      */
-    record Member(WorkerInfo worker, Set<String> origins, int generation, Map<String, List<Integer>> ownedShards) {
-        /** Describes {@code worker} as the owner of what it has in {@code assignment}. */
+    record Member(
+            WorkerInfo worker,
+            Set<String> origins,
+            int generation,
+            Map<String, List<Integer>> ownedShards,
+            int capacityPercent) {
+        /** Describes {@code worker} as the owner of what it has in {@code assignment}, at full capacity. */
         static Member of(WorkerInfo worker, Set<String> origins, @Nullable SiteAssignment assignment) {
             if (assignment == null) {
-                return new Member(worker, origins, 0, Map.of());
+                return new Member(worker, origins, 0, Map.of(), WarmUp.FULL_CAPACITY_PERCENT);
             }
             Map<String, List<Integer>> ownedShards = new TreeMap<>();
             ShardPools.getOwners(assignment)
@@ -42,7 +51,11 @@ final class ShardAssignor {
                                     .filter(shard -> owners.get(shard).equals(worker))
                                     .boxed()
                                     .toList()));
-            return new Member(worker, origins, assignment.generation(), ownedShards);
+            return new Member(worker, origins, assignment.generation(), ownedShards, WarmUp.FULL_CAPACITY_PERCENT);
+        }
+
+        Member withCapacity(int percent) {
+            return new Member(worker, origins, generation, ownedShards, percent);
         }
     }
 
@@ -76,6 +89,23 @@ final class ShardAssignor {
                 site, generation, members.stream().map(Member::worker).toList(), owners);
     }
 
+    /** Returns whether a rebalance would move a shard to {@code worker} if it had {@code capacityPercent}. */
+    static boolean canGainShard(SiteAssignment assignment, WorkerInfo worker, int capacityPercent) {
+        return ShardPools.getOwners(assignment).values().stream().anyMatch(owners -> {
+            int ownedCount = Collections.frequency(owners, worker);
+            return ownedCount < getCapacity(owners.size(), assignment.workers().size(), capacityPercent)
+                    && assignment.workers().stream()
+                            .anyMatch(other -> Collections.frequency(owners, other) > ownedCount + 1);
+        });
+    }
+
+    /** Converts {@code capacityPercent} to a number of shards. */
+    private static int getCapacity(int shardCount, int workerCount, int capacityPercent) {
+        return capacityPercent >= WarmUp.FULL_CAPACITY_PERCENT
+                ? shardCount
+                : (int) Math.ceil((double) shardCount * capacityPercent / (WarmUp.FULL_CAPACITY_PERCENT * workerCount));
+    }
+
     private void addPool(String name, int shardCount, List<Member> eligibleMembers) {
         Pool pool = new Pool(name, shardCount, eligibleMembers);
         pool.retainOwnedShards();
@@ -84,6 +114,7 @@ final class ShardAssignor {
 
     private final class Pool {
         private final Map<WorkerInfo, Integer> shardCounts = new HashMap<>();
+        private final Map<WorkerInfo, Integer> shardLimits = new HashMap<>();
         private final Map<Integer, WorkerInfo> owners = new TreeMap<>();
         private final String name;
         private final int shardCount;
@@ -96,47 +127,92 @@ final class ShardAssignor {
         }
 
         void retainOwnedShards() {
+            Map<WorkerInfo, List<Integer>> claims = findValidClaims();
+            limitColdWorkers(claims);
             int quota = shardCount / members.size();
+            while (quota < shardCount && countShardsWithin(quota + 1) <= shardCount) {
+                quota++;
+            }
             Map<WorkerInfo, Integer> firstExcessShards = new LinkedHashMap<>();
-            Set<Integer> claimedShards = new HashSet<>();
-            // A worker that missed a rebalance still claims its old shards, so the newest claim is valid.
-            for (Member member : members.stream()
-                    .sorted(Comparator.comparingInt(Member::generation).reversed())
-                    .toList()) {
-                for (int shard : member.ownedShards().getOrDefault(name, List.of())) {
-                    if (shard < 0 || shard >= shardCount || !claimedShards.add(shard)) {
-                        continue;
-                    }
-                    if (getShardCount(member.worker()) < quota) {
-                        assignShard(shard, member.worker());
+            for (Map.Entry<WorkerInfo, List<Integer>> claim : claims.entrySet()) {
+                for (int shard : claim.getValue()) {
+                    if (getShardCount(claim.getKey()) < quota) {
+                        assignShard(shard, claim.getKey());
                     } else {
-                        firstExcessShards.putIfAbsent(member.worker(), shard);
+                        firstExcessShards.putIfAbsent(claim.getKey(), shard);
                     }
                 }
             }
             firstExcessShards.entrySet().stream()
                     .sorted(Comparator.comparingInt(entry -> getTotalShardCount(entry.getKey())))
-                    .limit(shardCount % members.size())
+                    .limit(shardCount - countShardsWithin(quota))
                     .toList()
                     .forEach(entry -> assignShard(entry.getValue(), entry.getKey()));
         }
 
         List<WorkerInfo> assignFreeShards() {
-            List<WorkerInfo> workers = members.stream().map(Member::worker).toList();
+            List<WorkerInfo> workers =
+                    new ArrayList<>(members.stream().map(Member::worker).toList());
             Comparator<WorkerInfo> byLoad =
                     Comparator.comparingInt(this::getShardCount).thenComparingInt(this::getTotalShardCount);
             for (int shard = 0; shard < shardCount; shard++) {
                 if (!owners.containsKey(shard)) {
+                    workers.removeIf(worker -> getShardCount(worker) >= getShardLimit(worker));
                     assignShard(shard, Collections.min(workers, byLoad));
                 }
             }
             return List.copyOf(owners.values());
         }
 
+        private Map<WorkerInfo, List<Integer>> findValidClaims() {
+            Map<WorkerInfo, List<Integer>> claims = new LinkedHashMap<>();
+            Set<Integer> claimedShards = new HashSet<>();
+            // A worker that missed a rebalance still claims its old shards, so the newest claim is valid.
+            for (Member member : members.stream()
+                    .sorted(Comparator.comparingInt(Member::generation).reversed())
+                    .toList()) {
+                for (int shard : member.ownedShards().getOrDefault(name, List.of())) {
+                    if (shard >= 0 && shard < shardCount && claimedShards.add(shard)) {
+                        claims.computeIfAbsent(member.worker(), unused -> new ArrayList<>())
+                                .add(shard);
+                    }
+                }
+            }
+            return claims;
+        }
+
+        private void limitColdWorkers(Map<WorkerInfo, List<Integer>> claims) {
+            if (members.stream().allMatch(member -> member.capacityPercent() < WarmUp.FULL_CAPACITY_PERCENT)) {
+                return;
+            }
+            int unownedCount =
+                    shardCount - claims.values().stream().mapToInt(List::size).sum();
+            for (Member member : members) {
+                int ownedCount = claims.getOrDefault(member.worker(), List.of()).size();
+                shardLimits.merge(
+                        member.worker(),
+                        Math.max(
+                                ownedCount + unownedCount / members.size(),
+                                getCapacity(shardCount, members.size(), member.capacityPercent())),
+                        Math::max);
+            }
+        }
+
+        /** Returns how many shards the members hold if each has {@code quota}, or its limit if that is lower. */
+        private int countShardsWithin(int quota) {
+            return members.stream()
+                    .mapToInt(member -> Math.min(quota, getShardLimit(member.worker())))
+                    .sum();
+        }
+
         private void assignShard(int shard, WorkerInfo worker) {
             owners.put(shard, worker);
             shardCounts.merge(worker, 1, Integer::sum);
             totalShardCounts.merge(worker, 1, Integer::sum);
+        }
+
+        private int getShardLimit(WorkerInfo worker) {
+            return shardLimits.getOrDefault(worker, shardCount);
         }
 
         private int getShardCount(WorkerInfo worker) {

@@ -61,6 +61,7 @@ final class SiteCoordinator {
     }
 
     private void onTick() {
+        member.checkCapacity();
         member.sendHeartbeat();
         failureDetector.onTick();
         remoteSites.values().forEach(tracker -> tracker.onTick(configDigests));

@@ -7,6 +7,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 
 /** What the state machines of one worker share. */
 record WorkerContext(
@@ -15,7 +16,8 @@ record WorkerContext(
         ObservableValue<MirrorConfig> config,
         Scheduler scheduler,
         Transport transport,
-        ProblemRegistry problems) {
+        ProblemRegistry problems,
+        IntSupplier capacityPercent) {
     /** Returns the other sites of the current configuration. */
     Set<String> getOtherSites() {
         return new TreeSet<>(config.get().getOtherSites(site));

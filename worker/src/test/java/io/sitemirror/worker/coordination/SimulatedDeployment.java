@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,10 @@ final class SimulatedDeployment {
 
         /** Starts a worker in place of any with the same index. Worker 0 has the site's seed address. */
         void startWorker(int index) {
+            startWorker(index, () -> WarmUp.FULL_CAPACITY_PERCENT);
+        }
+
+        void startWorker(int index, IntSupplier capacityPercent) {
             Optional.ofNullable(workers.get(index))
                     .ifPresent(previous -> previous.process().kill());
             HostPort seed = Objects.requireNonNull(THREE_SITES.sites().get(name))
@@ -111,7 +116,8 @@ final class SimulatedDeployment {
                     config,
                     process,
                     network.addWorker(name, self.address(), process),
-                    new ProblemRegistry());
+                    new ProblemRegistry(),
+                    capacityPercent);
             workers.put(
                     index,
                     new Worker(
