@@ -76,7 +76,7 @@ final class CommitApplier {
         boolean conflict = sameConsumer && advances && isSuperseded(position) && history.recordOverride();
         if (!sameConsumer) {
             history.clearOverrides();
-            if (position.imported && position.committedOffset > history.getOffset()) {
+            if (position.imported && (position.committedOffset > history.getOffset() || offset < history.getOffset())) {
                 // A group that moves back and forth at regular times has no slow commit interval.
                 history.recordDeparture();
             }

@@ -49,14 +49,14 @@ final class CopyTranslator extends PartitionTranslator {
     }
 
     void setStoredMap(OffsetMap map) {
-        boolean segmentsChanged = !map.segments().equals(storedMap.segments());
+        boolean continues = map.continuesMap(storedMap);
         storedMap = map;
         // A new epoch may have come with a truncation, which the metadata update then reports to the listener.
         log.checkLeaderEpoch(map.progress().localLeaderEpoch());
-        if (segmentsChanged) {
-            onInvalidation();
-        } else {
+        if (continues) {
             onLookupComplete();
+        } else {
+            onInvalidation();
         }
     }
 

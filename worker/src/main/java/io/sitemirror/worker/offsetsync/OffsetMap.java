@@ -26,6 +26,18 @@ record OffsetMap(List<Segment> segments, SyncProgress progress) {
         return getVersion().isAfter(other.getVersion());
     }
 
+    /**
+     * Returns whether the translations of {@code previous} remain valid. A new owner copies records again if retention
+     * deleted them before it read the syncs that map them.
+     */
+    boolean continuesMap(OffsetMap previous) {
+        OffsetRange last = previous.getLastRange();
+        return segments.equals(previous.segments)
+                && (last == null
+                        || getVersion().hasSameOwner(previous.getVersion())
+                        || mapsRecord(last.getCopyEndOffset() - 1, last.getOriginEndOffset() - 1));
+    }
+
     boolean hasEvictedSegments() {
         return getVersion().segmentCount() > segments.size();
     }
@@ -122,6 +134,13 @@ record OffsetMap(List<Segment> segments, SyncProgress progress) {
                 0,
                 new LogPosition(start.leaderEpoch(), start.offset()),
                 List.of());
+    }
+
+    private boolean mapsRecord(long copyOffset, long originOffset) {
+        return progress.ranges().stream()
+                .anyMatch(range -> range.copyOffset() <= copyOffset
+                        && copyOffset < range.getCopyEndOffset()
+                        && range.toOriginOffset(copyOffset) == originOffset);
     }
 
     private OffsetMap createPrefix(

@@ -69,6 +69,20 @@ class SkipPreventionTest extends PositionScenario {
     }
 
     @Test
+    void groupThatReturnsAfterARewindHasNoSlowCommitInterval() {
+        mesh.advanceSeconds(10);
+        commitAndWait(north, 101);
+        commitAndWait(east, 20);
+        mesh.advanceSeconds(16);
+        commitAndWait(north, 21);
+
+        east.commitPosition(GROUP, ORIGIN, 30);
+        mesh.advanceSeconds(10);
+
+        assertPositions(30, 30, 30);
+    }
+
+    @Test
     void consumerThatDisregardsTwoTranslationsIsInAConflict() {
         for (int round = 1; round <= 3; round++) {
             east.commitPosition(GROUP, ORIGIN, 500 + round);

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
+import java.util.ArrayList;
+import java.util.List;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -203,6 +205,31 @@ class OffsetSyncScenarioTest {
         site.advanceSeconds(1);
 
         assertThat(recorder.getResumePosition()).isEqualTo(createPosition(112));
+    }
+
+    @Test
+    void invalidatesTranslationsOnlyIfANewOwnerCopiesRecordsAgain() {
+        Worker observer = site.startWorker();
+        List<Boolean> invalidations = new ArrayList<>();
+        observer.translator.toLocal(COPY, createPosition(105));
+        site.advanceSeconds(1);
+        observer.translator.toLocal(COPY, createPosition(105));
+        site.advanceSeconds(1);
+        observer.translator.setChangeListener((partition, invalidated) -> invalidations.add(invalidated));
+        sink.process.kill();
+        takeOver();
+        assertThat(invalidations).doesNotContain(true);
+
+        long syncEndOffset = site.getSyncLog(SyncTopic.PROGRESS_PARTITION).getEndOffset();
+        copyRecords(110, 120);
+        site.advanceSeconds(1);
+        sink.process.kill();
+        site.getSyncLog(SyncTopic.PROGRESS_PARTITION).compact(record -> record.offset() >= syncEndOffset);
+        copy.deleteRecordsBefore(copy.getEndOffset());
+        takeOver();
+
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(110));
+        assertThat(invalidations).contains(true);
     }
 
     @Test
