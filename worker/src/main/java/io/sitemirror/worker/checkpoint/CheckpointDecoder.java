@@ -84,7 +84,8 @@ final class CheckpointDecoder {
         }
         for (CheckpointGeneration generation : update.getGenerationsList()) {
             checkField(
-                    generation.getSite().equals(peerSite) && generation.getCountersCount() <= MAX_SITE_COUNT,
+                    generation.containsCounters(generation.getSite())
+                            && generation.getCountersCount() <= MAX_SITE_COUNT,
                     "generation");
             generations.add(Generation.fromProto(generation));
         }

@@ -1,8 +1,10 @@
 package io.sitemirror.worker.checkpoint;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -16,6 +18,10 @@ import org.apache.kafka.common.TopicPartition;
 final class CheckpointInbox {
     private record Key(PositionState position, String site) {}
 
+    private record Relayed(PositionState position, Checkpoint checkpoint) {}
+
+    private final Set<Relayed> relayedAwaitingMarker = new LinkedHashSet<>();
+    private final Set<Relayed> relayed = new LinkedHashSet<>();
     private final ShardState state;
     private final TranslationPlanner planner;
     private Map<Key, Checkpoint> received = new LinkedHashMap<>();
@@ -36,6 +42,14 @@ final class CheckpointInbox {
         }
     }
 
+    /** Adds a checkpoint that another site than its source has sent. It always waits for a marker. */
+    void addRelayedCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
+        PositionState position = state.getOrCreatePosition(groupName, partition);
+        if (CheckpointRelay.isNewer(state.getScope(), position, checkpoint)) {
+            relayed.add(new Relayed(position, checkpoint));
+        }
+    }
+
     /** Queues the new generations for the next marker, and merges the advances that arrived behind them. */
     void queueGenerations() {
         received.forEach((key, checkpoint) -> {
@@ -47,6 +61,7 @@ final class CheckpointInbox {
             }
         });
         received = new LinkedHashMap<>();
+        relayedAwaitingMarker.addAll(ShardState.drainQueue(relayed));
     }
 
     /** Returns whether a translation has begun to wait for a lookup since the last call. */
@@ -57,7 +72,7 @@ final class CheckpointInbox {
     }
 
     boolean needsMarker() {
-        return !awaitingMarker.isEmpty();
+        return !awaitingMarker.isEmpty() || !relayedAwaitingMarker.isEmpty();
     }
 
     /** Merges the queued generations. The caller has read a marker that it requested after {@link #queueGenerations}. */
@@ -68,6 +83,10 @@ final class CheckpointInbox {
             mergeCheckpoint(state.getOrCreatePosition(key.position().group.name, key.position().partition), checkpoint);
         });
         awaitingMarker = new LinkedHashMap<>();
+        for (Relayed entry : ShardState.drainQueue(relayedAwaitingMarker)) {
+            PositionState position = state.getOrCreatePosition(entry.position().group.name, entry.position().partition);
+            CheckpointRelay.mergeRelayedCheckpoint(state, position, entry.checkpoint());
+        }
     }
 
     private void mergeCheckpoint(PositionState position, Checkpoint checkpoint) {

@@ -61,7 +61,8 @@ final class ExpirySweep {
         if (retired
                 && (!position.hasCheckpoints() || nowMs - position.retirementTimeMs >= RETIRED_RETENTION.toMillis())) {
             state.removePosition(position);
-        } else if (position.imported) {
+        } else if (position.imported && !position.source.equals(state.getScope().site())) {
+            // The expiry of this site's own, regained checkpoint is what retires it.
             position.refreshDue = true;
             state.requestEvaluation(position);
         }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.checkpoint;
 
+import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves this worker's checkpoints to one worker of another site. It queues changed positions, not their values, and
@@ -36,6 +38,7 @@ final class ExportSession implements ConnectionHandler {
     private static final int MAX_SHARD_COUNT = 1 << 16;
 
     private final Map<PositionShard, Set<PositionState>> unsentPositions = new LinkedHashMap<>();
+    private final Map<PositionShard, String> forwardedSites = new HashMap<>();
     private final Connection connection;
     private final Scheduler clock;
     private CheckpointEncoder encoder = new CheckpointEncoder();
@@ -43,9 +46,13 @@ final class ExportSession implements ConnectionHandler {
     private BitSet targetShards = new BitSet();
     private int targetShardCount = 1;
     private int tableSizeLimit = MIN_TABLE_SIZE_FOR_RESET;
+    /** The peer's site while it requests its own checkpoints. */
+    private @Nullable String returnedSite;
+
     private boolean pollPending;
     private boolean closed;
     private long pollNanos;
+    private long targetSilenceMs;
     private long updateNanos;
 
     ExportSession(Connection connection, Scheduler clock) {
@@ -61,6 +68,7 @@ final class ExportSession implements ConnectionHandler {
             changeSubscription(request.getSubscribe());
         } else if (request.hasPoll()) {
             pollPending = true;
+            targetSilenceMs = request.getMaxSilenceMs();
             pollNanos = clock.getNanoTime();
         }
     }
@@ -81,6 +89,7 @@ final class ExportSession implements ConnectionHandler {
     /** Queues {@code changedPositions}, or all positions if {@code shard} is new to this session. */
     void queueChanges(PositionShard shard, List<PositionState> changedPositions) {
         if (unsentPositions.containsKey(shard)) {
+            updateForwardedSite(shard);
             queuePositions(shard, changedPositions, targetShards);
         } else if (sourceShards.get(shard.id.index())) {
             unsentPositions.put(shard, new LinkedHashSet<>());
@@ -91,6 +100,7 @@ final class ExportSession implements ConnectionHandler {
     /** Answers the pending poll if there are changes or the connection has been idle. */
     void sendUpdateIfDue() {
         unsentPositions.keySet().removeIf(shard -> !shard.isRunning());
+        forwardedSites.keySet().retainAll(unsentPositions.keySet());
         long nowNanos = clock.getNanoTime();
         boolean idle = unsentPositions.values().stream().allMatch(Set::isEmpty);
         if (!pollPending
@@ -124,11 +134,21 @@ final class ExportSession implements ConnectionHandler {
         if (shards.getTargetShardCount() == targetShardCount) {
             addedTargets.andNot(targetShards);
         }
+        returnedSite = shards.getReturnRequested() ? connection.getPeerSite() : null;
         targetShardCount = shards.getTargetShardCount();
         targetShards = BitSet.valueOf(shards.getTargetShards().toByteArray());
         sourceShards = BitSet.valueOf(shards.getSourceShards().toByteArray());
         unsentPositions.keySet().removeIf(shard -> !sourceShards.get(shard.id.index()));
         unsentPositions.keySet().forEach(shard -> queueSnapshot(shard, addedTargets));
+    }
+
+    private void updateForwardedSite(PositionShard shard) {
+        String site = CheckpointRelay.findForwardedSite(shard, connection.getPeerSite(), targetSilenceMs);
+        if (shard.planner.getConfirmedDarkSite() == null) {
+            forwardedSites.remove(shard);
+        } else if (site != null && !site.equals(forwardedSites.put(shard, site))) {
+            queueSnapshot(shard, targetShards);
+        }
     }
 
     private void queueSnapshot(PositionShard shard, BitSet targets) {
@@ -145,9 +165,10 @@ final class ExportSession implements ConnectionHandler {
 
     private void queuePositions(PositionShard shard, Collection<PositionState> positions, BitSet targets) {
         Set<PositionState> queue = Objects.requireNonNull(unsentPositions.get(shard));
+        boolean relays = returnedSite != null || forwardedSites.containsKey(shard);
         for (PositionState position : positions) {
             if (isTargeted(position.group, targets)
-                    && position.findCheckpoint(shard.state.getScope().site()) != null) {
+                    && (relays || position.findCheckpoint(shard.state.getScope().site()) != null)) {
                 queue.add(position);
             }
         }
@@ -156,6 +177,7 @@ final class ExportSession implements ConnectionHandler {
     /** Returns whether the shard's queue was emptied. The shard then becomes the last in order, so that none starves. */
     private boolean encodePositions(PositionShard shard) {
         MirrorScope scope = shard.state.getScope();
+        String forwardedSite = forwardedSites.get(shard);
         Set<PositionState> queue = Objects.requireNonNull(unsentPositions.get(shard));
         for (Iterator<PositionState> positions = queue.iterator(); positions.hasNext(); positions.remove()) {
             if (encoder.isFull()) {
@@ -164,16 +186,25 @@ final class ExportSession implements ConnectionHandler {
             PositionState position = positions.next();
             Checkpoint checkpoint = position.findCheckpoint(scope.site());
             OriginPartition origin = scope.findExportedOrigin(position.partition, connection.getPeerSite());
-            if (checkpoint != null
-                    && origin != null
-                    && position.group.included
-                    && position.unstoredGenerationCount == 0) {
+            if (origin == null || !position.group.included) {
+                continue;
+            }
+            if (checkpoint != null && position.unstoredGenerationCount == 0) {
                 encoder.addCheckpoint(position.group.name, origin, checkpoint);
             }
+            encodeRelayedCheckpoint(position, origin, returnedSite);
+            encodeRelayedCheckpoint(position, origin, forwardedSite);
         }
         unsentPositions.remove(shard);
         unsentPositions.put(shard, queue);
         return true;
+    }
+
+    private void encodeRelayedCheckpoint(PositionState position, OriginPartition origin, @Nullable String source) {
+        Checkpoint checkpoint = CheckpointRelay.findRelayedCheckpoint(position, source);
+        if (checkpoint != null) {
+            encoder.addCheckpoint(position.group.name, origin, checkpoint);
+        }
     }
 
     /** Starts new tables once most entries belong to deleted positions and past generations. */

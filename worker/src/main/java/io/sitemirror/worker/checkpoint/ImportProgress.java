@@ -1,5 +1,7 @@
 package io.sitemirror.worker.checkpoint;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Collections;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,13 @@ final class ImportProgress {
 
     void setReceived(Map<String, Long> nanosBySource) {
         received = nanosBySource;
+    }
+
+    /** Returns the age of the oldest complete import from {@code sourceCount} sites, or the maximum if one has none. */
+    long getMaxSilenceMs(int sourceCount, long nowNanos) {
+        return received.isEmpty() || received.size() < sourceCount
+                ? Long.MAX_VALUE
+                : TimeUnit.NANOSECONDS.toMillis(nowNanos - Collections.min(received.values()));
     }
 
     /** Records that the received checkpoints were merged or, unless {@code allMerged}, wait for the next marker. */

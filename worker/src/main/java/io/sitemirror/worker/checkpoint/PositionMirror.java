@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -216,7 +217,8 @@ final class PositionMirror {
             boolean deferred = shards.stream().anyMatch(shard -> shard.isImportDeferred(startTimeMs));
             source.snapshotNanos = Math.min(source.snapshotNanos, nowNanos);
             boolean pending = shards.stream()
-                    .anyMatch(shard -> shard.summary.getFigures(name).getOldestPendingNanos() <= source.snapshotNanos);
+                    .flatMap(shard -> Stream.of(name, site).map(shard.summary::getFigures))
+                    .anyMatch(figures -> figures.getOldestPendingNanos() <= source.snapshotNanos);
             source.initialImportComplete =
                     !(deferred || pending) || nowNanos - source.snapshotNanos > MAX_READINESS_DELAY_NANOS;
         }

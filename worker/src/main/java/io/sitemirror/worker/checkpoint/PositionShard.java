@@ -111,6 +111,15 @@ final class PositionShard {
         return restartUnstored;
     }
 
+    /** Returns whether another site may hold checkpoints of this site that the shard has lost. */
+    boolean isReturnPending() {
+        return !progress.getCheckpointsReturned();
+    }
+
+    long getMaxSilenceMs() {
+        return importProgress.getMaxSilenceMs(state.getScope().configuredSites().size() - 1, scheduler.getNanoTime());
+    }
+
     /** Returns the latest time at which all local commits are known to have been read. */
     long getCaughtUpNanos() {
         return cursor == null ? Long.MIN_VALUE : cursor.getCaughtUpNanos();
@@ -228,6 +237,7 @@ final class PositionShard {
             restartUnstored = true;
             progress = progress.toBuilder()
                     .setRestartLeaderEpoch(leaderEpoch)
+                    .setCheckpointsReturned(false)
                     .setRestartTimeMs(scheduler.getCurrentTimeMillis())
                     .build();
         }
@@ -271,8 +281,15 @@ final class PositionShard {
                 .setTimeMs(scheduler.getCurrentTimeMillis())
                 .setSweepTimeMs(sweep.getStartTimeMs())
                 .setProducerId(session.getProducer().producerId())
+                .setCheckpointsReturned(progress.getCheckpointsReturned() || hasImportedAllSites())
                 .build();
         return progress;
+    }
+
+    private boolean hasImportedAllSites() {
+        MirrorScope scope = state.getScope();
+        return scope.configuredSites().stream()
+                .allMatch(site -> site.equals(scope.site()) || importProgress.getTranslatedNanos(site) != null);
     }
 
     private void finishTransaction(TranslationTransaction finished) {

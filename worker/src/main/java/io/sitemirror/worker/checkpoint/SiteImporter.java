@@ -131,7 +131,11 @@ final class SiteImporter {
             for (CheckpointDecoder.Row row : decoder.decodeUpdate(update)) {
                 PositionShard target = targets.get(ClampedPosition.getGroupPartition(row.group(), targetShardCount));
                 if (target != null && ownsShard(ClampedPosition.getGroupPartition(row.group(), owners.size()))) {
-                    target.inbox.addCheckpoint(row.group(), row.partition(), row.checkpoint());
+                    if (row.checkpoint().getSite().equals(sourceSite)) {
+                        target.inbox.addCheckpoint(row.group(), row.partition(), row.checkpoint());
+                    } else {
+                        target.inbox.addRelayedCheckpoint(row.group(), row.partition(), row.checkpoint());
+                    }
                 }
             }
             Coverage coverage = new Coverage(
@@ -154,6 +158,7 @@ final class SiteImporter {
             connection.send(CheckpointRequest.newBuilder()
                     .setSubscribe(CheckpointRequest.Shards.newBuilder()
                             .setTargetShardCount(targetShardCount)
+                            .setReturnRequested(targets.values().stream().anyMatch(PositionShard::isReturnPending))
                             .setTargetShards(
                                     encodeBits(targets.keySet().stream().mapToInt(Integer::intValue)))
                             .setSourceShards(
@@ -164,7 +169,7 @@ final class SiteImporter {
         private void sendPoll() {
             polledTargets = targets;
             pollNanos = scheduler.getNanoTime();
-            connection.send(CheckpointRequest.newBuilder().setPoll(true).build());
+            connection.send(CheckpointRequest.newBuilder().setPoll(true).setMaxSilenceMs(targets.values().stream().mapToLong(PositionShard::getMaxSilenceMs).max().orElse(0)).build());
         }
 
         private boolean ownsShard(int index) {

@@ -90,6 +90,11 @@ final class TranslationPlanner {
         }
     }
 
+    @Nullable
+    String getConfirmedDarkSite() {
+        return darkSiteConfirmed ? darkSite : null;
+    }
+
     /** Starts the lookups that translating {@code checkpoint} needs, and returns whether any is pending. */
     boolean prefetchTranslation(PositionState position, Checkpoint checkpoint) {
         return position.group.included

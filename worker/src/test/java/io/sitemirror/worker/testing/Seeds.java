@@ -1,7 +1,7 @@
 package io.sitemirror.worker.testing;
 
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
