@@ -1,8 +1,8 @@
 package io.sitemirror.worker.checkpoint;
 
-import java.util.concurrent.TimeUnit;
 import java.util.Collections;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -21,6 +21,7 @@ final class PositionQueue {
     private final ArrayDeque<PositionState> positions = new ArrayDeque<>();
     private final int mask;
 
+    @SuppressWarnings("EnumOrdinal") // The mask is neither stored nor sent.
     PositionQueue(Purpose purpose) {
         mask = 1 << purpose.ordinal();
     }

@@ -169,7 +169,13 @@ final class SiteImporter {
         private void sendPoll() {
             polledTargets = targets;
             pollNanos = scheduler.getNanoTime();
-            connection.send(CheckpointRequest.newBuilder().setPoll(true).setMaxSilenceMs(targets.values().stream().mapToLong(PositionShard::getMaxSilenceMs).max().orElse(0)).build());
+            connection.send(CheckpointRequest.newBuilder()
+                    .setPoll(true)
+                    .setMaxSilenceMs(targets.values().stream()
+                            .mapToLong(PositionShard::getMaxSilenceMs)
+                            .max()
+                            .orElse(0))
+                    .build());
         }
 
         private boolean ownsShard(int index) {
