@@ -213,14 +213,13 @@ final class PositionMirror {
         }
         source.translatedNanos = translatedNanos;
         if (complete && !source.initialImportComplete) {
-            // After a short outage, the consumers that committed before it may have moved away.
-            boolean deferred = shards.stream().anyMatch(shard -> shard.isImportDeferred(startTimeMs));
             source.snapshotNanos = Math.min(source.snapshotNanos, nowNanos);
             boolean pending = shards.stream()
                     .flatMap(shard -> Stream.of(name, site).map(shard.summary::getFigures))
                     .anyMatch(figures -> figures.getOldestPendingNanos() <= source.snapshotNanos);
-            source.initialImportComplete =
-                    !(deferred || pending) || nowNanos - source.snapshotNanos > MAX_READINESS_DELAY_NANOS;
+            // After a short outage, the consumers that committed before it may have moved away.
+    boolean imported = !pending && shards.stream().noneMatch(shard -> shard.isImportDeferred(startTimeMs));
+    source.initialImportComplete = imported || nowNanos - source.snapshotNanos > MAX_READINESS_DELAY_NANOS;
         }
         return new CheckpointStatus(
                 name,
