@@ -19,6 +19,10 @@ final class HeaderCache {
     static final class Budget {
         private record Window(HeaderCache cache, OffsetRange first, OffsetRange last, int rangeCount) {}
 
+        
+        private static final int RECENT_RANGES_PER_CACHED_RANGE = 6;
+
+        final RecentRanges.Budget recentRanges;
         private final Queue<Window> windows = new ArrayDeque<>();
         private final int maxRangeCount;
         private final int maxWindowRangeCount;
@@ -27,6 +31,7 @@ final class HeaderCache {
         Budget(int maxRangeCount, int maxWindowRangeCount) {
             this.maxRangeCount = maxRangeCount;
             this.maxWindowRangeCount = maxWindowRangeCount;
+recentRanges = new RecentRanges.Budget(RECENT_RANGES_PER_CACHED_RANGE * maxRangeCount, maxWindowRangeCount / 2);
         }
 
         private void addWindow(HeaderCache cache, List<OffsetRange> ranges) {

@@ -37,6 +37,7 @@ final class HeaderSearch {
     private final PartitionReader reader;
     private final LocalLog log;
     private final HeaderCache cache;
+private final RecentRanges recentRanges;
     private final Runnable onResolved;
     private long notificationNanos;
     private boolean notificationPending;
@@ -47,6 +48,12 @@ final class HeaderSearch {
         this.onResolved = onResolved;
         this.notificationNanos = reader.getNanoTime();
         this.cache = new HeaderCache(reader, log, budget);
+     this.recentRanges = new RecentRanges(budget.recentRanges);
+    }
+
+    /** Keeps the ranges that later versions of {@code map}, which is valid for the current log, will evict. */
+    void retainRanges(OffsetMap map) {
+        if (map.progress().ranges().size() > OffsetMap.MAX_RANGE_COUNT / 2) { recentRanges.addRanges(map.progress().ranges()); }
     }
 
     /** Returns the exact split, given the offset map's {@code mappedSplit}, or null while headers are being read. */
@@ -57,7 +64,9 @@ final class HeaderSearch {
         }
         Search search = searches.get(query);
         if (search == null) {
-            search = startSearch(query, mappedSplit);
+            RangeSplit split = mappedSplit.narrow(RangeSplit.find(recentRanges, query));
+     if (query.findProbeOffset(split, log.getStartOffset()) == SplitQuery.NO_PROBE) { return split; }
+     search = startSearch(query, split);
         }
         search.recentlyUsed = true;
         return query.findProbeOffset(search.split, log.getStartOffset()) == SplitQuery.NO_PROBE ? search.split : null;
@@ -68,6 +77,7 @@ final class HeaderSearch {
         searches.clear();
         unresolved.clear();
         cache.clear();
+recentRanges.clear();
     }
 
     private Search startSearch(SplitQuery query, RangeSplit mappedSplit) {

@@ -16,7 +16,7 @@ import java.time.Duration;
 /** A worker's offset syncs: one store and index, shared by its sinks and translators. Thread-safe. */
 public final class OffsetSyncs implements AutoCloseable {
     private static final Duration FETCH_INTERVAL = Duration.ofMillis(20);
-    /** About 13 MB per translator. */
+    /** About 13 MB per translator, and up to 36 MB for its {@link RecentRanges}. */
     private static final int MAX_CACHED_RANGE_COUNT = 250_000;
 
     private static final int MAX_WINDOW_RANGE_COUNT = 1_024;
