@@ -79,11 +79,9 @@ final class GroupOffsetClient {
                             .setPartitionIndex(partition.partition())
                             .setCommittedOffset(offsets[index]));
         }
-        int brokerCount = Math.max(1, brokers.getMetadata().fetch().nodes().size());
-        int connectionCount = Math.max(MIN_COMMIT_CONNECTIONS_PER_BROKER, COMMIT_CONNECTION_COUNT / brokerCount);
         brokers.send(
                 findCoordinator(group),
-                1 + FETCH_CONNECTION_COUNT + Math.floorMod(group.getGroupId().hashCode(), connectionCount),
+                selectConsumerConnection(group),
                 OffsetCommitRequest.Builder.forTopicNames(new OffsetCommitRequestData()
                         .setGroupId(group.getGroupId())
                         .setTopics(List.copyOf(topics.values()))),
@@ -108,7 +106,9 @@ final class GroupOffsetClient {
         groups.forEach(group -> request.groups().add(createFetchGroup(group)));
         brokers.send(
                 findCoordinator(groups.get(0)),
-                1 + Math.floorMod(fetchCount++, FETCH_CONNECTION_COUNT),
+                requireStable
+                        ? selectConsumerConnection(groups.get(0))
+                        : 1 + Math.floorMod(fetchCount++, FETCH_CONNECTION_COUNT),
                 OffsetFetchRequest.Builder.forTopicNames(request, false),
                 (OffsetFetchResponse response) -> {
                     Map<GroupHistory, long[]> result = new LinkedHashMap<>();
@@ -141,6 +141,13 @@ final class GroupOffsetClient {
         if (probes.isEmpty()) {
             onCompletion.accept(true);
         }
+    }
+
+    /** Consumers do not share the observer's connections, where the requests of a mass move would delay observations. */
+    private int selectConsumerConnection(GroupHistory group) {
+        int brokerCount = Math.max(1, brokers.getMetadata().fetch().nodes().size());
+        int connectionCount = Math.max(MIN_COMMIT_CONNECTIONS_PER_BROKER, COMMIT_CONNECTION_COUNT / brokerCount);
+        return 1 + FETCH_CONNECTION_COUNT + Math.floorMod(group.getGroupId().hashCode(), connectionCount);
     }
 
     private static int getOffsetsPartition(GroupHistory group, int partitionCount) {

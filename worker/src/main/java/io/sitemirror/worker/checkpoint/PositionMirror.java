@@ -218,8 +218,8 @@ final class PositionMirror {
                     .flatMap(shard -> Stream.of(name, site).map(shard.summary::getFigures))
                     .anyMatch(figures -> figures.getOldestPendingNanos() <= source.snapshotNanos);
             // After a short outage, the consumers that committed before it may have moved away.
-    boolean imported = !pending && shards.stream().noneMatch(shard -> shard.isImportDeferred(startTimeMs));
-    source.initialImportComplete = imported || nowNanos - source.snapshotNanos > MAX_READINESS_DELAY_NANOS;
+            boolean imported = !pending && shards.stream().noneMatch(shard -> shard.isImportDeferred(startTimeMs));
+            source.initialImportComplete = imported || nowNanos - source.snapshotNanos > MAX_READINESS_DELAY_NANOS;
         }
         return new CheckpointStatus(
                 name,

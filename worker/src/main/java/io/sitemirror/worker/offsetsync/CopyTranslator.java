@@ -51,7 +51,9 @@ final class CopyTranslator extends PartitionTranslator {
     void setStoredMap(OffsetMap map) {
         boolean continues = map.continuesMap(storedMap);
         storedMap = map;
-if (log.getLeaderEpoch() >= 0 && map.progress().localLeaderEpoch() == log.getLeaderEpoch()) { headers.retainRanges(map); }
+        if (log.getLeaderEpoch() >= 0 && map.progress().localLeaderEpoch() == log.getLeaderEpoch()) {
+            headers.retainRanges(map);
+        }
         // A new epoch may have come with a truncation, which the metadata update then reports to the listener.
         log.checkLeaderEpoch(map.progress().localLeaderEpoch());
         if (continues) {

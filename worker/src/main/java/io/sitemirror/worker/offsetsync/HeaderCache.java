@@ -19,7 +19,6 @@ final class HeaderCache {
     static final class Budget {
         private record Window(HeaderCache cache, OffsetRange first, OffsetRange last, int rangeCount) {}
 
-        
         private static final int RECENT_RANGES_PER_CACHED_RANGE = 6;
 
         final RecentRanges.Budget recentRanges;
@@ -31,7 +30,8 @@ final class HeaderCache {
         Budget(int maxRangeCount, int maxWindowRangeCount) {
             this.maxRangeCount = maxRangeCount;
             this.maxWindowRangeCount = maxWindowRangeCount;
-recentRanges = new RecentRanges.Budget(RECENT_RANGES_PER_CACHED_RANGE * maxRangeCount, maxWindowRangeCount / 2);
+            recentRanges =
+                    new RecentRanges.Budget(RECENT_RANGES_PER_CACHED_RANGE * maxRangeCount, maxWindowRangeCount / 2);
         }
 
         private void addWindow(HeaderCache cache, List<OffsetRange> ranges) {

@@ -37,7 +37,7 @@ final class HeaderSearch {
     private final PartitionReader reader;
     private final LocalLog log;
     private final HeaderCache cache;
-private final RecentRanges recentRanges;
+    private final RecentRanges recentRanges;
     private final Runnable onResolved;
     private long notificationNanos;
     private boolean notificationPending;
@@ -48,12 +48,14 @@ private final RecentRanges recentRanges;
         this.onResolved = onResolved;
         this.notificationNanos = reader.getNanoTime();
         this.cache = new HeaderCache(reader, log, budget);
-     this.recentRanges = new RecentRanges(budget.recentRanges);
+        this.recentRanges = new RecentRanges(budget.recentRanges);
     }
 
     /** Keeps the ranges that later versions of {@code map}, which is valid for the current log, will evict. */
     void retainRanges(OffsetMap map) {
-        if (map.progress().ranges().size() > OffsetMap.MAX_RANGE_COUNT / 2) { recentRanges.addRanges(map.progress().ranges()); }
+        if (map.progress().ranges().size() > OffsetMap.MAX_RANGE_COUNT / 2) {
+            recentRanges.addRanges(map.progress().ranges());
+        }
     }
 
     /** Returns the exact split, given the offset map's {@code mappedSplit}, or null while headers are being read. */
@@ -65,8 +67,10 @@ private final RecentRanges recentRanges;
         Search search = searches.get(query);
         if (search == null) {
             RangeSplit split = mappedSplit.narrow(RangeSplit.find(recentRanges, query));
-     if (query.findProbeOffset(split, log.getStartOffset()) == SplitQuery.NO_PROBE) { return split; }
-     search = startSearch(query, split);
+            if (query.findProbeOffset(split, log.getStartOffset()) == SplitQuery.NO_PROBE) {
+                return split;
+            }
+            search = startSearch(query, split);
         }
         search.recentlyUsed = true;
         return query.findProbeOffset(search.split, log.getStartOffset()) == SplitQuery.NO_PROBE ? search.split : null;
@@ -77,7 +81,7 @@ private final RecentRanges recentRanges;
         searches.clear();
         unresolved.clear();
         cache.clear();
-recentRanges.clear();
+        recentRanges.clear();
     }
 
     private Search startSearch(SplitQuery query, RangeSplit mappedSplit) {

@@ -78,7 +78,9 @@ final class RecentRanges extends AbstractList<OffsetRange> {
             int fieldIndex = rangeCount++ * LONGS_PER_RANGE;
             fields[fieldIndex] = range.copyOffset();
             fields[fieldIndex + 1] = range.originOffset();
-            fields[fieldIndex + 2] = ((long) range.originLeaderEpoch() << Integer.SIZE) | (emptyLength << Short.SIZE) | range.recordCount();
+            fields[fieldIndex + 2] = ((long) range.originLeaderEpoch() << Integer.SIZE)
+                    | (emptyLength << Short.SIZE)
+                    | range.recordCount();
         }
     }
 
@@ -87,13 +89,15 @@ final class RecentRanges extends AbstractList<OffsetRange> {
         if (rangeCount * LONGS_PER_RANGE < fields.length) {
             return true;
         }
-        int addedCapacity = Math.min(1 + rangeCount / 2, Math.min(budget.freeCapacity, budget.maxCapacityPerCopy - rangeCount));
+        int addedCapacity =
+                Math.min(1 + rangeCount / 2, Math.min(budget.freeCapacity, budget.maxCapacityPerCopy - rangeCount));
         if (addedCapacity > 0) {
             budget.freeCapacity -= addedCapacity;
             fields = Arrays.copyOf(fields, (rangeCount + addedCapacity) * LONGS_PER_RANGE);
         } else {
             rangeCount = rangeCount * 3 / 4;
-            System.arraycopy(fields, fields.length - rangeCount * LONGS_PER_RANGE, fields, 0, rangeCount * LONGS_PER_RANGE);
+            System.arraycopy(
+                    fields, fields.length - rangeCount * LONGS_PER_RANGE, fields, 0, rangeCount * LONGS_PER_RANGE);
         }
         return fields.length > 0;
     }

@@ -175,7 +175,7 @@ final class SiteTranslator implements OffsetTranslator {
             boolean roleChanged = (remoteTopic != null) != (translator instanceof CopyTranslator);
             if (roleChanged || !partition.topicId().equals(topicId)) {
                 translator.reader.cancelOperations();
-translator.discardDerivedState();
+                translator.discardDerivedState();
                 translators.remove(partition.topicPartition());
                 copyTranslators.remove(CopyId.of(partition));
                 scheduleNotification(partition.topicPartition(), true);

@@ -1,9 +1,10 @@
 package io.sitemirror.worker.offsetsync;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class RecentRangesTest {
     private final List<OffsetRange> ranges = IntStream.range(0, 100)
@@ -39,7 +40,8 @@ class RecentRangesTest {
         RecentRanges recentRanges = new RecentRanges(new RecentRanges.Budget(20, 20));
         OffsetRange shortRange = new OffsetRange(65_536, 65_536, 70_000, 65_535, 0);
 
-        recentRanges.addRanges(List.of(new OffsetRange(0, 0, 0, 65_536, 0), shortRange, new OffsetRange(131_071, 131_071, 200_000, 1, 0)));
+        recentRanges.addRanges(List.of(
+                new OffsetRange(0, 0, 0, 65_536, 0), shortRange, new OffsetRange(131_071, 131_071, 200_000, 1, 0)));
 
         assertThat(recentRanges).containsExactly(shortRange);
     }
