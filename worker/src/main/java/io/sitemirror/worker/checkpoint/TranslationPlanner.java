@@ -97,7 +97,9 @@ final class TranslationPlanner {
 
     /** Starts the lookups that translating {@code checkpoint} needs, and returns whether any is pending. */
     boolean prefetchTranslation(PositionState position, Checkpoint checkpoint) {
-        return !position.clamped && position.group.included && state.getScope().includesPartition(position.partition)
+        return !position.clamped
+                && position.group.included
+                && state.getScope().includesPartition(position.partition)
                 && (!position.confirmTopic(offsets)
                         || offsets.toLocal(position.partition, checkpoint.position()) == null);
     }

@@ -59,6 +59,9 @@ final class CopyTranslator extends PartitionTranslator {
         if (continues) {
             onLookupComplete();
         } else {
+            // While an earlier map is being validated, the repeated queries would get the outdated results again.
+            search = null;
+            validatedVersion = null;
             onInvalidation();
         }
     }
