@@ -1,5 +1,7 @@
 package io.sitemirror.testbed.topics;
 
+import static org.awaitility.Awaitility.await;
+import java.util.concurrent.CompletableFuture;
 import static io.sitemirror.testbed.launcher.Testbed.EAST;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static io.sitemirror.testbed.topics.SiteClient.waitUntil;
@@ -107,15 +109,28 @@ class LostTailIT extends ThreeSiteTestBase {
         }
         BROKERS.parallelStream().forEach(broker -> testbed.startBroker(NORTH, broker));
         north.sendValues("restored", 0, "b2", "b3", "b4");
-        waitUntil(() -> assertThat(testbed.getProcessUsage())
-                .as("processes after the exit of the worker that knew the higher epochs")
-                .noneMatch(process ->
-                        process.role() == Role.WORKER && process.site().equals(NORTH)));
-        testbed.startWorker(NORTH, 0);
+        superviseNorthUntil(() -> {
 
         harbor.assertValues("north.restored", 0, "0", "1", "a2", "a3", "b2", "b3", "b4");
         harbor.waitForLostOffsets("origin_diverged", "north.restored-0", 2, 3);
         north.assertValues("harbor.restored", 0, "0", "1", "a2", "a3");
+        });
+    }
+
+    /**
+     * Restarts North's worker if it exits. It does so if it still knows the higher leader epochs, but not if a starting
+     * broker's empty metadata has made it forget them.
+     */
+    private static void superviseNorthUntil(Runnable assertions) {
+        CompletableFuture<Void> result = CompletableFuture.runAsync(assertions, task -> new Thread(task).start());
+        await().forever().pollInSameThread().dontCatchUncaughtExceptions().until(() -> {
+            if (testbed.getProcessUsage().stream()
+                    .noneMatch(process -> process.role() == Role.WORKER && process.site().equals(NORTH))) {
+                testbed.startWorker(NORTH, 0);
+            }
+            return result.isDone();
+        });
+        result.join();
     }
 
     /** Returns the names at North of its topic and of its copy of Harbor's, which both have two records. */
