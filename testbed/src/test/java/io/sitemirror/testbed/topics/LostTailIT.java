@@ -1,11 +1,10 @@
 package io.sitemirror.testbed.topics;
 
-import static org.awaitility.Awaitility.await;
-import java.util.concurrent.CompletableFuture;
 import static io.sitemirror.testbed.launcher.Testbed.EAST;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static io.sitemirror.testbed.topics.SiteClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.testbed.launcher.Role;
 import io.sitemirror.testbed.launcher.Testbed;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.common.ElectionType;
@@ -33,6 +33,8 @@ class LostTailIT extends ThreeSiteTestBase {
     private static final List<Integer> BROKERS = List.of(0, 1, 2);
 
     private static Testbed testbed;
+
+    private int moveCount;
 
     LostTailIT() {
         super(testbed);
@@ -92,6 +94,8 @@ class LostTailIT extends ThreeSiteTestBase {
     void copiesEveryRecordOnceAfterARestoreFromASnapshot(@TempDir Path snapshotDirectory) throws Exception {
         List<String> topics = mirrorInBothDirections("restored");
         assignReplicas(topics, List.of(0));
+        north.createTopic("reused", 1, Map.of());
+        sendInNewEpochs("0", 1);
         BROKERS.forEach(broker -> testbed.pauseBroker(NORTH, broker));
         for (int broker : BROKERS) {
             copyDirectory(testbed.getBrokerDataDirectory(NORTH, broker), snapshotDirectory.resolve("broker-" + broker));
@@ -102,6 +106,9 @@ class LostTailIT extends ThreeSiteTestBase {
             assignReplicas(topics, List.of(broker));
         }
         sendInBothDirections("restored", 2, "a2", "a3");
+        sendInNewEpochs("a", 3);
+        List.of(east, harbor).forEach(site -> site.readRecords("north.reused", 0, 4));
+        testbed.killWorker(EAST, 0);
 
         BROKERS.forEach(broker -> testbed.wipeBroker(NORTH, broker));
         for (int broker : BROKERS) {
@@ -109,11 +116,17 @@ class LostTailIT extends ThreeSiteTestBase {
         }
         BROKERS.parallelStream().forEach(broker -> testbed.startBroker(NORTH, broker));
         north.sendValues("restored", 0, "b2", "b3", "b4");
-        superviseNorthUntil(() -> {
+        sendInNewEpochs("b", 4);
+        testbed.startWorker(EAST, 0);
 
-        harbor.assertValues("north.restored", 0, "0", "1", "a2", "a3", "b2", "b3", "b4");
-        harbor.waitForLostOffsets("origin_diverged", "north.restored-0", 2, 3);
-        north.assertValues("harbor.restored", 0, "0", "1", "a2", "a3");
+        superviseNorthUntil(() -> {
+            for (SiteClient site : List.of(east, harbor)) {
+                site.assertValues("north.reused", 0, "00", "a0", "a1", "a2", "b0", "b1", "b2", "b3");
+            }
+
+            harbor.assertValues("north.restored", 0, "0", "1", "a2", "a3", "b2", "b3", "b4");
+            harbor.waitForLostOffsets("origin_diverged", "north.restored-0", 2, 3);
+            north.assertValues("harbor.restored", 0, "0", "1", "a2", "a3");
         });
     }
 
@@ -125,7 +138,8 @@ class LostTailIT extends ThreeSiteTestBase {
         CompletableFuture<Void> result = CompletableFuture.runAsync(assertions, task -> new Thread(task).start());
         await().forever().pollInSameThread().dontCatchUncaughtExceptions().until(() -> {
             if (testbed.getProcessUsage().stream()
-                    .noneMatch(process -> process.role() == Role.WORKER && process.site().equals(NORTH))) {
+                    .noneMatch(process ->
+                            process.role() == Role.WORKER && process.site().equals(NORTH))) {
                 testbed.startWorker(NORTH, 0);
             }
             return result.isDone();
@@ -148,6 +162,14 @@ class LostTailIT extends ThreeSiteTestBase {
         harbor.sendValues(topic, 0, values);
         harbor.readRecords("north." + topic, 0, previousCount + values.length);
         north.readRecords("harbor." + topic, 0, previousCount + values.length);
+    }
+
+    /** Moves North's topic {@code reused} to the next broker before each record. */
+    private void sendInNewEpochs(String valuePrefix, int recordCount) throws Exception {
+        for (int index = 0; index < recordCount; index++) {
+            assignReplicas(List.of("reused"), List.of(moveCount++ % BROKERS.size()));
+            north.sendValues("reused", 0, valuePrefix + index);
+        }
     }
 
     private void assignReplicas(List<String> topics, List<Integer> brokers) {

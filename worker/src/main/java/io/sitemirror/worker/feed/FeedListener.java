@@ -1,11 +1,17 @@
 package io.sitemirror.worker.feed;
 
 import io.sitemirror.client.OriginPosition;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the stream of one partition, in order. */
 public interface FeedListener {
     /** The first event after {@link OriginFeed#start}: the position that the origin resolved. */
     void onStart(OriginPosition position);
+
+    /** Returns the last record before the stream's position, which the origin validates at each subscription. */
+    default @Nullable RecordFingerprint getLastRecord() {
+        return null;
+    }
 
     void onBlock(RecordBlock block);
 

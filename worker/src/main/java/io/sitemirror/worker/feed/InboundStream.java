@@ -139,6 +139,10 @@ final class InboundStream implements FeedSubscription {
                     .getPositionBuilder()
                     .setLeaderEpoch(position.leaderEpoch())
                     .setOffset(position.offset());
+            RecordFingerprint lastRecord = listener.getLastRecord();
+            if (lastRecord != null) {
+                subscribe.setLastRecord(lastRecord.toProto());
+            }
         }
         return subscribe.build();
     }

@@ -55,6 +55,7 @@ public final class BrokerClient {
     private record SendQueue(Node node, ArrayDeque<UnsentRequest> requests) {}
 
     private final Map<String, SendQueue> sendQueues = new HashMap<>();
+    private final OutageDetector outageDetector = new OutageDetector();
     private final Metrics metrics = new Metrics();
     private final Executor callbackExecutor;
     private final TopicMetadata metadata;
@@ -87,6 +88,10 @@ public final class BrokerClient {
 
     public TopicMetadata getMetadata() {
         return metadata;
+    }
+
+    public OutageDetector getOutageDetector() {
+        return outageDetector;
     }
 
     /** Returns the configured {@code request.timeout.ms}. */
@@ -232,7 +237,10 @@ public final class BrokerClient {
             ClientResponse response, Consumer<R> onResponse, Consumer<KafkaException> onFailure) {
         stallMonitor.onRequestEnded(response.destination(), response.receivedTimeMs());
         if (response.hasResponse()) {
-            callbackExecutor.execute(() -> onResponse.accept((R) response.responseBody()));
+            callbackExecutor.execute(() -> {
+                outageDetector.recordResponse(System.nanoTime());
+                onResponse.accept((R) response.responseBody());
+            });
         } else if (response.authenticationException() != null) {
             fail(onFailure, response.authenticationException());
         } else if (response.versionMismatch() != null) {
@@ -247,6 +255,9 @@ public final class BrokerClient {
 
     private void fail(Consumer<KafkaException> onFailure, KafkaException failure) {
         metadata.requestUpdate(false);
-        callbackExecutor.execute(() -> onFailure.accept(failure));
+        callbackExecutor.execute(() -> {
+            outageDetector.recordFailure();
+            onFailure.accept(failure);
+        });
     }
 }

@@ -1,14 +1,27 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 
 /**
- * An origin's report that its log has no entry with the leader epoch of {@code previous}.
+ * An origin's report that its log does not contain the entry before {@code previous}.
  *
  * @param reported the origin's highest earlier epoch and its end offset, at most that of {@code previous}. The epoch is
  *     unknown if the origin's epochs have decreased.
  */
 record Divergence(OriginPosition previous, OriginPosition reported) {
+    /** Returns whether the report leaves {@code record} in the origin's log. An offset at its maximum ends no epoch. */
+    boolean isBeforeReportedEnd(OriginHeader record) {
+        return record.leaderEpoch() == reported.leaderEpoch()
+                ? record.offset() < reported.offset() || reported.offset() == previous.offset()
+                : record.leaderEpoch() < reported.leaderEpoch();
+    }
+
+    Divergence withoutEpoch() {
+        return new Divergence(
+                previous, new OriginPosition(reported.topicId(), OriginPosition.UNKNOWN_EPOCH, reported.offset()));
+    }
+
     /** Returns whether equal epochs and offsets can name different records, as after a restore from a snapshot. */
     boolean mayReuseEpochs() {
         return reported.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH;

@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogListener;
@@ -11,9 +12,10 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.Optional;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the last copied record that belongs to the origin's current history, by an exponential and then binary search from
@@ -24,10 +26,13 @@ import org.apache.kafka.common.KafkaException;
  * reused, each examined record is compared with the origin's.
  */
 final class DivergenceSearch implements LogListener, Cancellable {
+    /** The next subscription validates {@code lastCommonRecord}, in case the reported epoch was reused. */
+    record Result(OriginPosition resumePosition, @Nullable RecordFingerprint lastCommonRecord, long firstLostOffset) {}
+
     private final FenceScope scope;
     private final OriginPartition origin;
     private final Divergence divergence;
-    private final ObjLongConsumer<OriginPosition> onResult;
+    private final Consumer<Result> onResult;
 
     /** The copy offsets that remain to be examined. */
     private long startOffset;
@@ -36,22 +41,30 @@ final class DivergenceSearch implements LogListener, Cancellable {
     private long probeOffset;
     private long distance = 1;
     private OriginPosition commonEnd;
+    private @Nullable RecordFingerprint lastCommonRecord;
+    private boolean endsWithinReportedEpoch;
     private long firstLostOffset;
+    private Runnable comparingSearch = () -> {};
     private Cancellable operation = () -> {};
 
-    /** {@code onResult} receives the resume position, and the first origin offset whose copied record the origin lost. */
-    DivergenceSearch(
-            FenceScope scope, OriginPartition origin, Divergence divergence, ObjLongConsumer<OriginPosition> onResult) {
+    DivergenceSearch(FenceScope scope, OriginPartition origin, Divergence divergence, Consumer<Result> onResult) {
         this.scope = scope;
         this.origin = origin;
         this.divergence = divergence;
         this.onResult = onResult;
         commonEnd = divergence.reported();
         firstLostOffset = commonEnd.offset();
+        endsWithinReportedEpoch =
+                commonEnd.leaderEpoch() == divergence.previous().leaderEpoch();
     }
 
     /** Searches the given copy offsets. If no record there is common, copying resumes at {@code streamStartOffset}. */
     void start(long copyStartOffset, long copyEndOffset, long streamStartOffset) {
+        comparingSearch = () -> {
+            DivergenceSearch search = new DivergenceSearch(scope, origin, divergence.withoutEpoch(), onResult);
+            operation = search;
+            search.start(copyStartOffset, copyEndOffset, streamStartOffset);
+        };
         startOffset = copyStartOffset;
         endOffset = copyEndOffset;
         commonEnd = new OriginPosition(
@@ -114,11 +127,18 @@ final class DivergenceSearch implements LogListener, Cancellable {
                             this);
             return;
         }
-        OriginPosition reported = divergence.reported();
-        boolean epochEndsEarlier = commonEnd.leaderEpoch() == reported.leaderEpoch()
-                && reported.offset()
-                        < Math.min(commonEnd.offset(), divergence.previous().offset());
-        onResult.accept(epochEndsEarlier ? reported : commonEnd, Math.min(firstLostOffset, commonEnd.offset()));
+        OriginPosition position = endsWithinReportedEpoch ? divergence.reported() : commonEnd;
+        boolean precedesPosition =
+                lastCommonRecord != null && lastCommonRecord.coordinates().isBefore(position);
+        if (endsWithinReportedEpoch && lastCommonRecord != null && !precedesPosition) {
+            // The reported epoch starts earlier at the origin than in the copy.
+            comparingSearch.run();
+        } else {
+            onResult.accept(new Result(
+                    position,
+                    precedesPosition ? lastCommonRecord : null,
+                    Math.min(firstLostOffset, position.offset())));
+        }
     }
 
     private void examineRecord(LogRecord record, OriginHeader header) {
@@ -132,9 +152,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
             narrowRange(
                     record,
                     header,
-                    Optional.of(header.getNextPosition())
-                            .filter(position -> position.leaderEpoch()
-                                    <= divergence.reported().leaderEpoch()));
+                    Optional.of(header.getNextPosition()).filter(position -> divergence.isBeforeReportedEnd(header)));
         }
     }
 
@@ -142,8 +160,11 @@ final class DivergenceSearch implements LogListener, Cancellable {
     private void narrowRange(LogRecord record, OriginHeader header, Optional<OriginPosition> commonPosition) {
         if (commonPosition.isPresent()) {
             commonEnd = commonPosition.get();
+            lastCommonRecord = RecordFingerprint.of(header, record);
             startOffset = record.offset() + 1;
         } else {
+            endsWithinReportedEpoch |= !divergence.mayReuseEpochs()
+                    && header.leaderEpoch() == divergence.reported().leaderEpoch();
             firstLostOffset = Math.min(firstLostOffset, header.offset());
             endOffset = probeOffset;
         }

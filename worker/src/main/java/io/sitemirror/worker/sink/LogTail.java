@@ -1,6 +1,7 @@
 package io.sitemirror.worker.sink;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
@@ -29,6 +30,7 @@ final class LogTail {
     private final long misplacedOffset;
     private @Nullable Producer lastProducer;
     private @Nullable OriginHeader lastHeader;
+    private @Nullable RecordFingerprint lastRecord;
     private long nextOffset;
     private long lastBatchEndOffset;
     /** The end of the last batch whose producer ID had a marker when a later batch was added. */
@@ -75,6 +77,9 @@ final class LogTail {
                 if (tryAddCopiedBatch(batch, header)) {
                     for (; record != null; record = records.readNext()) {
                         lastHeader = findHeader(record);
+                        lastRecord = lastHeader != null && record.offset() == batch.lastOffset()
+                                ? RecordFingerprint.of(lastHeader, record)
+                                : null;
                     }
                 } else {
                     unexpectedOffsets.put(batch.producerId(), batch.lastOffset());
@@ -97,6 +102,12 @@ final class LogTail {
     /** Returns the offset after the last copied batch, or 0 if there is none. */
     long getCopiedEndOffset() {
         return isLastProducerIdentified() ? lastBatchEndOffset : identifiedEndOffset;
+    }
+
+    /** Returns the last copied record, or null if it is gone. */
+    @Nullable
+    RecordFingerprint getLastRecord() {
+        return isLastProducerIdentified() ? lastRecord : null;
     }
 
     /** Returns the offset of the last record that another application wrote, or -1. */

@@ -270,7 +270,8 @@ final class PartitionWriter implements FencedLog.Listener {
                             misplacedOffset = -1;
                             reportDuplicates(fence, recorder);
                             // At an unchanged position, the record that failed is still the next one.
-                            if (queue.seekTo(recorder.getResumePosition())) {
+                            if (queue.seekTo(
+                                    recorder.getResumePosition(), fence.tail().getLastRecord())) {
                                 backoffMs = 0;
                             }
                             onIdle(end.offset(), end.leaderEpoch());
@@ -313,10 +314,13 @@ final class PartitionWriter implements FencedLog.Listener {
                 new FenceScope(context, requireNonNull(generation), appender, problems::setError),
                 queue.getOrigin(),
                 divergence,
-                (position, firstLostOffset) -> {
+                result -> {
                     state = State.IDLE;
                     queue.resolveDivergence(
-                            position, firstLostOffset, divergence.previous().offset());
+                            result.resumePosition(),
+                            result.lastCommonRecord(),
+                            result.firstLostOffset(),
+                            divergence.previous().offset());
                 });
         operation = search;
         search.start(

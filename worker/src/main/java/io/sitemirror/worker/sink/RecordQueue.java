@@ -8,8 +8,10 @@ import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Objects;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,10 @@ final class RecordQueue implements FeedListener {
     private record Records(RecordBlock block) implements Entry {}
 
     /** The stream continues at {@code position}. No batch spans this entry. */
-    private record Discontinuity(OriginPosition position, boolean recordsLost) implements Entry {}
+    private record Discontinuity(
+            OriginPosition position,
+            boolean recordsLost,
+            @Nullable RecordFingerprint lastRecord) implements Entry {}
 
     private final ArrayDeque<Entry> entries = new ArrayDeque<>(2);
     private final OriginPartition origin;
@@ -31,6 +36,9 @@ final class RecordQueue implements FeedListener {
     private @Nullable Uuid subscribedTopicId;
     /** The position up to which the copy is complete, and at which the entries start. */
     private @Nullable OriginPosition position;
+
+    /** The last record before {@link #position}, if it is known. */
+    private @Nullable RecordFingerprint lastCopiedRecord;
 
     /** The position at which the entries end. */
     private @Nullable OriginPosition receivedPosition;
@@ -55,12 +63,29 @@ final class RecordQueue implements FeedListener {
     }
 
     @Override
+    public @Nullable RecordFingerprint getLastRecord() {
+        for (Iterator<Entry> iterator = entries.descendingIterator(); iterator.hasNext(); ) {
+            Entry entry = iterator.next();
+            if (entry instanceof Discontinuity discontinuity) {
+                return discontinuity.lastRecord();
+            }
+            RecordBlock block = ((Records) entry).block();
+            if (!block.records().isEmpty()) {
+                return RecordFingerprint.of(
+                        block.nextPosition().topicId(),
+                        block.records().get(block.records().size() - 1));
+            }
+        }
+        return lastCopiedRecord;
+    }
+
+    @Override
     public void onStart(OriginPosition start) {
         originEndOffset = start.offset();
         if (position != null && !position.topicId().equals(start.topicId())) {
             problems.reportOriginRecreated(position, start);
         }
-        addEntry(new Discontinuity(start, false));
+        addEntry(new Discontinuity(start, false, null));
     }
 
     @Override
@@ -74,28 +99,32 @@ final class RecordQueue implements FeedListener {
     @Override
     public void onRecordsLost(long firstLostOffset, OriginPosition nextPosition) {
         problems.reportRecordsLost(firstLostOffset, nextPosition.offset());
-        addEntry(new Discontinuity(nextPosition, true));
+        addEntry(new Discontinuity(nextPosition, true, null));
     }
 
     @Override
     public void onDivergence(long previousOffset, OriginPosition divergence) {
-        if (receivedPosition != null && divergence.leaderEpoch() < receivedPosition.leaderEpoch()) {
+        if (receivedPosition != null && receivedPosition.leaderEpoch() != OriginPosition.UNKNOWN_EPOCH) {
             unresolvedDivergence = new Divergence(receivedPosition, divergence);
             unsubscribe();
             onEntry.run();
         } else {
-            resolveDivergence(divergence, divergence.offset(), previousOffset);
+            resolveDivergence(divergence, null, divergence.offset(), previousOffset);
         }
     }
 
     /** Continues at {@code resumePosition}, and reports the origin's loss of the given offsets. */
-    void resolveDivergence(OriginPosition resumePosition, long firstLostOffset, long lostEndOffset) {
+    void resolveDivergence(
+            OriginPosition resumePosition,
+            @Nullable RecordFingerprint lastCommonRecord,
+            long firstLostOffset,
+            long lostEndOffset) {
         unresolvedDivergence = null;
         if (firstLostOffset < lostEndOffset) {
             problems.reportDivergence(firstLostOffset, lostEndOffset);
         }
         originEndOffset = resumePosition.offset();
-        addEntry(new Discontinuity(resumePosition, false));
+        addEntry(new Discontinuity(resumePosition, false, lastCommonRecord));
     }
 
     @Nullable
@@ -146,12 +175,14 @@ final class RecordQueue implements FeedListener {
     }
 
     /** Continues at {@code resumePosition}, and returns whether the position changed, which clears the queue. */
-    boolean seekTo(@Nullable OriginPosition resumePosition) {
+    boolean seekTo(@Nullable OriginPosition resumePosition, @Nullable RecordFingerprint lastRecord) {
         if (Objects.equals(position, resumePosition)) {
             return false;
         }
         clear();
         position = resumePosition;
+        lastCopiedRecord =
+                position != null && lastRecord != null && lastRecord.isInHistoryOf(position) ? lastRecord : null;
         return true;
     }
 
@@ -166,6 +197,7 @@ final class RecordQueue implements FeedListener {
                 recorder.recordProgress(position);
             } else if (entry instanceof Discontinuity discontinuity) {
                 position = discontinuity.position();
+                lastCopiedRecord = discontinuity.lastRecord();
                 if (discontinuity.recordsLost()) {
                     recorder.recordLoss(position);
                 } else {
@@ -203,8 +235,8 @@ final class RecordQueue implements FeedListener {
             recorder.recordAppend(baseOffset + acknowledgedCount++, record.leaderEpoch(), record.offset());
             counters.addRecord(record);
             if (acknowledgedCount == recordCount) {
-                position =
-                        new OriginPosition(block.nextPosition().topicId(), record.leaderEpoch(), record.offset() + 1);
+                lastCopiedRecord = RecordFingerprint.of(block.nextPosition().topicId(), record);
+                position = lastCopiedRecord.coordinates().getNextPosition();
             }
         }
     }

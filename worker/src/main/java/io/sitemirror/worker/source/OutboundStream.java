@@ -2,6 +2,7 @@ package io.sitemirror.worker.source;
 
 import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.feed.PayloadWriter;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
@@ -55,11 +56,13 @@ final class OutboundStream implements LogListener {
     private final BacklogEstimator.StreamBacklog backlog;
     private State state = State.NOT_EXPORTED;
     private @Nullable Long unresolvedTimestampMs;
+    private @Nullable RecordFingerprint unvalidatedRecord;
     private @Nullable LogCursor cursor;
     private Cancellable pendingOpen = () -> {};
     private long unreleasedCredit;
     private int priority;
     private boolean lagging;
+    private boolean compacted;
 
     OutboundStream(
             SourceContext context,
@@ -77,6 +80,9 @@ final class OutboundStream implements LogListener {
                 subscribe.getPartition(),
                 subscribe.getTopic().intern());
         unresolvedTimestampMs = subscribe.hasPosition() ? null : subscribe.getTimestampMs();
+        unvalidatedRecord = subscribe.hasLastRecord()
+                ? RecordFingerprint.fromProto(partition.topicId(), subscribe.getLastRecord())
+                : null;
         FeedPosition start = subscribe.getPosition();
         buffer = new StreamBuffer(id, new LogPosition(start.getLeaderEpoch(), start.getOffset()), this::onInvalidBatch);
         health = new StreamHealth(context.problems(), partition.topicPartition() + " to " + targetSite);
@@ -114,6 +120,7 @@ final class OutboundStream implements LogListener {
 
     void applyCatalog(TopicCatalog catalog) {
         OriginTopic topic = catalog.exportedTopics().get(partition.topic());
+        compacted |= topic != null && topic.isCompacted();
         if (topic == null
                 || !topic.topicId().equals(partition.topicId())
                 || partition.partition() >= topic.partitionCount()) {
@@ -176,6 +183,7 @@ final class OutboundStream implements LogListener {
 
     @Override
     public void onChunk(LogChunk chunk) {
+        unvalidatedRecord = null;
         health.clearError();
         health.onChunk(chunk, context.scheduler());
         long offsetCount =
@@ -234,6 +242,7 @@ final class OutboundStream implements LogListener {
     }
 
     private void sendEvent(FeedEvent.Builder event, LogPosition nextPosition) {
+        unvalidatedRecord = null;
         buffer.addEvent(event, nextPosition);
         sender.addReadyStream(this);
     }
@@ -268,7 +277,10 @@ final class OutboundStream implements LogListener {
 
     private void openCursor() {
         backlog.onOpen();
-        cursor = context.reader().openCursor(partition, buffer.getEndPosition(), IsolationLevel.READ_COMMITTED, this);
+        LogPosition start = buffer.getEndPosition();
+        cursor = unvalidatedRecord == null
+                ? context.reader().openCursor(partition, start, IsolationLevel.READ_COMMITTED, this)
+                : new ValidatingCursor(context.reader(), partition, start, unvalidatedRecord, compacted, this);
         pauseFetching();
     }
 

@@ -41,10 +41,15 @@ public final class SourceServer implements AutoCloseable {
         subscriptions.forEach(Cancellable::cancel);
         context.scheduler().execute(() -> {
             closed = true;
-            sessions.values().forEach(SourceSession::close);
-            sessions.keySet().forEach(Connection::close);
-            sessions.clear();
+            closeSessions();
         });
+    }
+
+    /** Makes the targets subscribe again, which validates their last records. */
+    void closeSessions() {
+        sessions.values().forEach(SourceSession::close);
+        sessions.keySet().forEach(Connection::close);
+        sessions.clear();
     }
 
     private void refreshTopics() {

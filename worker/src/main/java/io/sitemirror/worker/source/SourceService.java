@@ -38,7 +38,9 @@ public final class SourceService implements AutoCloseable {
         KafkaEventLoop eventLoop = clients.startEventLoop("source");
         SourceContext context = new SourceContext(
                 site, eventLoop, new BrokerLogReader(eventLoop, FETCH_INTERVAL), config, catalog, problems);
-        return new SourceService(eventLoop, SourceServer.start(context, transport), catalog);
+        SourceServer server = SourceServer.start(context, transport);
+        eventLoop.execute(() -> eventLoop.getBrokerClient().getOutageDetector().setListener(server::closeSessions));
+        return new SourceService(eventLoop, server, catalog);
     }
 
     @Override

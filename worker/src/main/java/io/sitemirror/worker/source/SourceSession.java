@@ -100,7 +100,11 @@ final class SourceSession {
                 ? subscribe.getPosition().getOffset() >= 0
                         && subscribe.getPosition().getLeaderEpoch() >= LogReader.UNKNOWN_EPOCH
                 : subscribe.hasTimestampMs() && subscribe.getTimestampMs() >= LogReader.EARLIEST_TIMESTAMP;
+        long lastOffset = subscribe.getLastRecord().getOffset();
         if (!validStart
+                || (subscribe.hasLastRecord()
+                        && (lastOffset < 0
+                                || lastOffset >= subscribe.getPosition().getOffset()))
                 || subscribe.getStreamId() <= lastStreamId
                 || subscribe.getPartition() < 0
                 || subscribe.getTopic().length() > MAX_TOPIC_NAME_LENGTH) {

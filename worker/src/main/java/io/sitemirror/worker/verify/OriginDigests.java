@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
 
 /** The origin's answer to one {@link DigestRequest}. */
 final class OriginDigests {
@@ -53,11 +52,7 @@ final class OriginDigests {
             OriginTopic topic = exportedTopics.get(state.range.getTopic());
             int partition = state.range.getPartition();
             if (topic != null && partition >= 0 && partition < topic.partitionCount()) {
-                state.result
-                        .setTopicId(topic.topicId().toString())
-                        .setCompacted(topic.configs()
-                                .getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "")
-                                .contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+                state.result.setTopicId(topic.topicId().toString()).setCompacted(topic.isCompacted());
                 digests.exportedRanges.put(new TopicPartition(topic.name(), partition), state);
             }
         }

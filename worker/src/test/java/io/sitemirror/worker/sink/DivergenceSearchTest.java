@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.Seeds;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,6 +68,46 @@ class DivergenceSearchTest {
                 .singleElement()
                 .asString()
                 .contains(" to " + lostHistory.get(lostHistory.size() - 1).offset() + ".");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 100, 0", "40, 30, 0", "40, 10, 0", "0, 9, 0", "40, 10, 50", "40, 100, 5", "40, 0, 50"})
+    void copiesTheNewRecordsOfARestoredOriginThatHasReachedItsFormerEpoch(
+            int commonCount, int reusedEpochCount, int laterEpochCount) {
+        appendRecords(commonCount);
+        List<OriginRecord> snapshot = List.copyOf(fixture.origin.getRecords(0));
+        fixture.origin.replaceLog(0, snapshot, 4);
+        appendRecords(30);
+        copyWithNewWorker();
+        // This owner knows the last record only from the copy's log.
+        copyWithNewWorker();
+
+        fixture.origin.replaceLog(0, snapshot, 4);
+        appendRecords(reusedEpochCount);
+        fixture.origin.replaceLog(0, fixture.origin.getRecords(0), 5);
+        appendRecords(laterEpochCount);
+
+        copyWithNewWorker();
+    }
+
+    @Test
+    void copiesEachRecordOnceAfterARestoreWithRandomEpochs() {
+        Seeds.runAll(
+                seed -> new DivergenceSearchTest().restoreWithRandomEpochs(new Random(new Random(seed).nextLong())));
+    }
+
+    private void restoreWithRandomEpochs(Random random) {
+        appendRecords(random.nextInt(9));
+        List<OriginRecord> snapshot = List.copyOf(fixture.origin.getRecords(0));
+        appendRecords(random.nextInt(3));
+        for (int historyIndex = 0; historyIndex < 2; historyIndex++) {
+            fixture.origin.replaceLog(0, historyIndex == 0 ? fixture.origin.getRecords(0) : snapshot, 3);
+            for (int leaderEpoch = 4, lastEpoch = 4 + random.nextInt(4); leaderEpoch <= lastEpoch; leaderEpoch++) {
+                fixture.origin.replaceLog(0, fixture.origin.getRecords(0), leaderEpoch);
+                appendRecords(random.nextInt(3) * random.nextInt(6));
+            }
+            copyWithNewWorker();
+        }
     }
 
     private void appendRecords(int count) {

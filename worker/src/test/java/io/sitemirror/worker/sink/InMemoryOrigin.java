@@ -10,6 +10,7 @@ import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.topic.OriginTopic;
@@ -166,7 +167,7 @@ final class InMemoryOrigin {
             });
         }
 
-        /** Validates the position as a broker does for a fetch. */
+        /** Validates the position as a broker does for a fetch, and then the last record as a source does. */
         private boolean reportDivergence(List<OriginRecord> log) {
             OriginPosition previous = position;
             boolean epochKnown = previous.leaderEpoch() >= 0 && previous.leaderEpoch() <= leaderEpoch;
@@ -176,6 +177,17 @@ final class InMemoryOrigin {
                     .reduce(new OriginPosition(topicId, previous.leaderEpoch(), 0), (earlier, later) -> later);
             position = new OriginPosition(
                     topicId, epochKnown ? end.leaderEpoch() : -1, Math.min(end.offset(), previous.offset()));
+            RecordFingerprint lastRecord = listener.getLastRecord();
+            if (position.equals(previous)
+                    && lastRecord != null
+                    && log.stream()
+                            .filter(record ->
+                                    record.offset() == lastRecord.coordinates().offset())
+                            .noneMatch(record ->
+                                    RecordFingerprint.of(topicId, record).equals(lastRecord))) {
+                position =
+                        new OriginPosition(topicId, -1, lastRecord.coordinates().offset());
+            }
             if (!position.equals(previous)) {
                 listener.onDivergence(previous.offset(), position);
             }

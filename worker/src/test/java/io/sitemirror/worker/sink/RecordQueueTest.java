@@ -43,6 +43,7 @@ class RecordQueueTest {
         queue.onRecordsLost(4, createPosition(10));
         queue.onBlock(createBlock(10, 12));
         queue.onDivergence(12, createPosition(10));
+        queue.resolveDivergence(queue.getUnresolvedDivergence().reported(), null, 10, 12);
         queue.onBlock(createBlock(10, 11));
 
         for (long copyOffset = 100; queue.advanceToRecords(recorder); ) {
@@ -72,13 +73,13 @@ class RecordQueueTest {
 
     @Test
     void keepsEntriesOnlyIfTheyStartAtResumePosition() {
-        queue.seekTo(createPosition(5));
+        queue.seekTo(createPosition(5), null);
         queue.onBlock(createBlock(5, 6));
 
-        queue.seekTo(createPosition(5));
+        queue.seekTo(createPosition(5), null);
         assertThat(queue.getSize()).isEqualTo(10);
 
-        queue.seekTo(createPosition(6));
+        queue.seekTo(createPosition(6), null);
         assertThat(queue.isEmpty()).isTrue();
     }
 

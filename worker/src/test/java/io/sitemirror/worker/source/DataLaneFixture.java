@@ -14,6 +14,7 @@ import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.LinkFeed;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -179,6 +180,13 @@ final class DataLaneFixture implements AutoCloseable {
                 heldCredit = 0;
                 subscription = feed.resume(partition, position, this);
             }
+        }
+
+        @Override
+        public RecordFingerprint getLastRecord() {
+            RecordFingerprint fingerprint =
+                    lastRecord == null ? null : RecordFingerprint.of(position.topicId(), lastRecord);
+            return fingerprint != null && fingerprint.isInHistoryOf(position) ? fingerprint : null;
         }
 
         @Override

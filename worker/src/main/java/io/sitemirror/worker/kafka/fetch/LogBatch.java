@@ -40,6 +40,15 @@ public record LogBatch(
         return kind == Kind.COMMIT_MARKER || kind == Kind.ABORT_MARKER;
     }
 
+    /** Returns this batch without the first of its records, which must be decodable. */
+    public LogBatch skipFirstRecord() {
+        return new LogBatch(baseOffset, lastOffset, leaderEpoch, producerId, producerEpoch, kind, codec, size, () -> {
+            RecordIterator iterator = records.get();
+            iterator.readNext();
+            return iterator;
+        });
+    }
+
     /** Opens an iterator that ends at the first undecodable record, which only another application can have written. */
     public RecordIterator openValidRecords() {
         return new ValidRecordIterator(this);

@@ -1,0 +1,35 @@
+# An origin that is restored from a snapshot
+
+## Problem
+
+A broker validates a fetch position by its leader epoch. A restored cluster issues the same epochs again, so the broker
+accepted a position of the lost history, or reported a divergence that was too late, once the partition had reached the target's
+epoch. The target then missed the new records below its position. Only a restore to a lower epoch was detected.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The target subscribes one record earlier and compares it | Not built. Each reconnect sends one record per partition again, of any size, at the start of a recovery. |
+| The sink compares at each takeover | Not built. It misses the usual case, in which the target keeps running and reconnects. |
+| Compare the timestamp alone | Not built. A replay with event times repeats them. |
+| The subscription carries the last record's coordinates, timestamp and CRC-32C | Chosen |
+
+The source opens its cursor at that record. If the record matches and the position follows it, the same fetch continues
+the stream. Trailing markers, or a record that is gone, cost a second local fetch. The sink computes one checksum per appended
+batch, and takes it from the copy's tail at a takeover.
+
+A mismatch is reported only if the broker accepts the position, because the broker's own divergence is exact for a compacted
+topic too. That divergence can name a reused epoch, so every divergence now searches the copy for the last common record,
+and the next subscription validates it. Comparing records in every search would be wrong: after an earlier unclean election the copy
+has lost records before common ones, and a binary search that lands there copies the later ones again.
+
+## Wrong guesses
+
+The first version validated the common record only if it had the reported epoch. Real brokers showed a missed record when
+it had an earlier one. `DivergenceSearchTest` now draws the epochs of both histories at random.
+
+The design assumed that a running worker always exits after a restore, because it knows higher epochs. `LostTailIT` failed
+on a loaded machine: a starting broker reported that the topic did not exist, the worker forgot its epochs, and its cursors
+continued. A source now closes its data-lane connections when a broker answers after a second in which none did and a
+request failed, so that every stream is validated again.
