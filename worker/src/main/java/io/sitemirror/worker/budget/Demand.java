@@ -8,8 +8,9 @@ package io.sitemirror.worker.budget;
  * @param maxRate the highest rate that the worker could use, which its brokers, CPU or receivers may limit
  */
 record Demand(long steadyRate, long backlogBytes, long maxRate) {
-    /** The time in which a small backlog drains. It exceeds the delay of a report and its grant, so rates converge. */
-    static final double DRAIN_SECONDS = 0.6;
+    /** The time in which a small backlog drains. It exceeds the delay of a report and its grant, so rates converge. A shorter one
+     * makes the shares follow the noise of the load, and each move idles rate for a round trip. */
+    static final double DRAIN_SECONDS = 0.85;
 
     /** Returns the usable rate that drains the backlog in {@code drainSeconds}. */
     long getRequiredRate(double drainSeconds) {

@@ -22,6 +22,7 @@ final class Lease {
     private long requestNanos;
     private long lastGrantNanos = NEVER;
     private long evictionNanos = NEVER;
+    private boolean answerDue;
     private long grantedRate;
     private double backlogWeight;
 
@@ -36,6 +37,7 @@ final class Lease {
 
     /** Stores {@code newRequest}, unless a request on another connection has overtaken it. */
     void onRequest(Connection newConnection, LeaseRequest newRequest, long nowNanos) {
+        answerDue = true;
         if (newRequest.getRequestTimeNanos() >= request.getRequestTimeNanos()) {
             connection = newConnection;
             updateBacklogWeight((double) newRequest.getBacklogBytes(), nowNanos - requestNanos);
@@ -84,6 +86,22 @@ final class Lease {
     /** Returns the rate that the holder was entitled to use at its last request. */
     long getValidRate() {
         return request.getLeaseValid() ? request.getHeldRate() : 0;
+    }
+
+    boolean isAnswerDue() {
+        return answerDue;
+    }
+
+    void markAnswered() {
+        answerDue = false;
+    }
+
+    String getSite() {
+        return connection.getPeerSite();
+    }
+
+    long getIncarnation() {
+        return request.getIncarnation();
     }
 
     long getGrantedRate() {

@@ -1,11 +1,13 @@
 package io.sitemirror.worker.budget;
 
+import java.time.Duration;
 import io.sitemirror.worker.config.LinkConfig;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.pacing.BudgetSplit;
 import io.sitemirror.worker.proto.LeaseRequest;
 import java.net.ProtocolException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,10 @@ import java.util.Map;
 final class LeaseGrantor {
     /** The upper bound of the rates and sizes in a request. */
     static final long MAX_VALUE = 1L << 48;
+
+    private static final int MAX_UNBATCHED_LEASES = 8;
+    private static final Duration BATCH_INTERVAL_PER_LEASE = Duration.ofNanos(100_000);
+    private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(30);
 
     private final LeasePool outboundPool = new LeasePool();
     private final LeasePool inboundPool = new LeasePool();
@@ -51,13 +57,8 @@ final class LeaseGrantor {
                 && Math.max(confirmedNanos, lastProofEndNanos) < nowNanos - LeaseTiming.MAX_EXTENSION_NANOS;
     }
 
-    void onRequest(
-            Connection connection,
-            LeaseRequest request,
-            LinkConfig link,
-            Map<String, SiteAssignment> assignments,
-            long membershipStartNanos,
-            long nowNanos)
+    /** Stores a request for {@link #answerRequests}. */
+    void recordRequest(Connection connection, LeaseRequest request, LinkConfig link, long nowNanos)
             throws ProtocolException {
         checkRange("held_rate", request.getHeldRate());
         checkRange("steady_rate", request.getSteadyRate());
@@ -73,9 +74,33 @@ final class LeaseGrantor {
                     "site " + connection.getPeerSite() + " is not part of link " + request.getLink());
         }
         LeasePool pool = inbound ? inboundPool : outboundPool;
-        Lease lease = pool.recordRequest(connection, request, nowNanos);
+        pool.recordRequest(connection, request, nowNanos);
+    }
+
+    /** Returns how long to collect requests. Answering visits every lease, so the cost of answering each request by itself is quadratic. */
+    Duration getBatchInterval() {
+        int excessCount =
+                Math.max(0, outboundPool.getLeaseCount() + inboundPool.getLeaseCount() - MAX_UNBATCHED_LEASES);
+        return Collections.min(List.of(BATCH_INTERVAL_PER_LEASE.multipliedBy(excessCount), MAX_BATCH_INTERVAL));
+    }
+
+    void answerRequests(
+            LinkConfig link, Map<String, SiteAssignment> assignments, long membershipStartNanos, long nowNanos) {
+        for (LeasePool pool : List.of(inboundPool, outboundPool)) {
+            if (!pool.getUnansweredLeases().isEmpty()) {
+                answerPool(pool, link, assignments, membershipStartNanos, nowNanos);
+            }
+        }
+    }
+
+    private void answerPool(
+            LeasePool pool,
+            LinkConfig link,
+            Map<String, SiteAssignment> assignments,
+            long membershipStartNanos,
+            long nowNanos) {
         pool.removeExpiredLeases(assignments, nowNanos);
-        List<String> sites = inbound ? link.peers() : List.of(link.site());
+        List<String> sites = pool.equals(inboundPool) ? link.peers() : List.of(link.site());
         pool.updateKnownLeases(
                 sites,
                 assignments,
@@ -85,18 +110,24 @@ final class LeaseGrantor {
         long authorityEndNanos = getAuthorityEndNanos(link);
         long bridgeEndNanos = getBridgeEndNanos(link);
         lastProofEndNanos = Math.max(lastProofEndNanos, Math.max(authorityEndNanos, bridgeEndNanos));
-        if (nowNanos >= authorityEndNanos && nowNanos < bridgeEndNanos && pool.isManaged(lease)) {
-            lease.grantHalfRate(bridgeEndNanos, nowNanos);
-        } else if (nowNanos <= predecessorEndNanos || nowNanos >= authorityEndNanos) {
-            lease.sendProbe(nowNanos);
-        } else if (pool.isManaged(lease)) {
+        boolean authorized = nowNanos > predecessorEndNanos && nowNanos < authorityEndNanos;
+        List<Lease> requesters = pool.getUnansweredLeases();
+        if (authorized && requesters.stream().anyMatch(pool::isManaged)) {
             int workerCount = assignments.values().stream()
                     .filter(assignment -> sites.contains(assignment.site()))
                     .mapToInt(assignment -> assignment.workers().size())
                     .sum();
-            pool.grantRates(BudgetSplit.getLeasableRate(link), workerCount, lease, authorityEndNanos, nowNanos);
-        } else {
-            lease.renewRate(authorityEndNanos, nowNanos);
+            pool.grantRates(BudgetSplit.getLeasableRate(link), workerCount, authorityEndNanos, nowNanos);
+        }
+        for (Lease lease : requesters) {
+            if (nowNanos >= authorityEndNanos && nowNanos < bridgeEndNanos && pool.isManaged(lease)) {
+                lease.grantHalfRate(bridgeEndNanos, nowNanos);
+            } else if (!authorized) {
+                lease.sendProbe(nowNanos);
+            } else if (!pool.isManaged(lease)) {
+                lease.renewRate(authorityEndNanos, nowNanos);
+            }
+            lease.markAnswered();
         }
     }
 

@@ -33,6 +33,7 @@ final class LeasePool {
     private final Map<HolderId, Lease> leases = new LinkedHashMap<>();
     private final Map<HolderId, Lease> inheritedLeases = new HashMap<>();
     private final Map<String, Integer> highestGenerations = new HashMap<>();
+    private Map<String, SiteAssignment> checkedAssignments = Map.of();
     private long unanimousSinceNanos = Long.MAX_VALUE;
     private long returnNanos;
 
@@ -54,11 +55,14 @@ final class LeasePool {
         return lease;
     }
 
+    /** A lease without a new request is checked for an eviction only if the assignments have changed. */
     void removeExpiredLeases(Map<String, SiteAssignment> assignments, long nowNanos) {
+        boolean assignmentsChanged = !assignments.equals(checkedAssignments);
+        checkedAssignments = assignments;
         assignments.forEach((site, assignment) -> {
             int highestGeneration = highestGenerations.merge(site, assignment.generation(), Math::max);
             leases.forEach((id, lease) -> {
-                if (id.site.equals(site)) {
+                if ((assignmentsChanged || lease.isAnswerDue()) && id.site.equals(site)) {
                     lease.checkEviction(assignment, highestGeneration, nowNanos);
                 }
             });
@@ -133,13 +137,22 @@ final class LeasePool {
         });
     }
 
-    /** Returns whether {@link #grantRates} may change the rate of {@code lease}. */
-    boolean isManaged(Lease lease) {
-        return knownFraction > 0 || inheritedLeases.containsValue(lease);
+    List<Lease> getUnansweredLeases() {
+        return leases.values().stream().filter(Lease::isAnswerDue).toList();
     }
 
-    /** Moves the rates towards their fair shares, answers {@code requester}, and tells others of large changes. Right after an outage, each of the {@code workerCount} workers gets an equal share, because taking one back costs a round trip. */
-    void grantRates(long linkRate, int workerCount, Lease requester, long authorityEndNanos, long nowNanos) {
+    int getLeaseCount() {
+        return leases.size();
+    }
+
+    /** Returns whether {@link #grantRates} may change the rate of {@code lease}. */
+    boolean isManaged(Lease lease) {
+        return knownFraction > 0
+                || lease.equals(inheritedLeases.get(new HolderId(lease.getSite(), lease.getIncarnation())));
+    }
+
+    /** Moves the rates towards their fair shares, answers the managed leases that are due, and tells others of large changes. Right after an outage, each of the {@code workerCount} workers gets an equal share, because taking one back costs a round trip. */
+    void grantRates(long linkRate, int workerCount, long authorityEndNanos, long nowNanos) {
         long totalRate = Math.min(linkRate, Math.max(inheritedRate, (long) (linkRate * knownFraction)));
         List<Lease> responsiveLeases = new ArrayList<>();
         long allocatableRate = totalRate;
@@ -168,7 +181,7 @@ final class LeasePool {
             // The excess that a lower budget causes does not reduce a holder below its share.
             long maxRate = Math.max(Math.min(lease.getGrantedRate(), committedRate), committedRate + freeRate);
             long rate = Math.min(shares[index], maxRate);
-            if (lease.equals(requester) || isUrgentChange(lease.getGrantedRate(), rate, totalRate)) {
+            if (lease.isAnswerDue() || isUrgentChange(lease.getGrantedRate(), rate, totalRate)) {
                 lease.grantRate(rate, authorityEndNanos, nowNanos);
                 freeRate -= lease.getCommittedRate() - committedRate;
             }
@@ -176,6 +189,8 @@ final class LeasePool {
     }
 
     private static boolean isUrgentChange(long oldRate, long newRate, long totalRate) {
-        return Math.abs(newRate - oldRate) > Math.max(totalRate * URGENT_CHANGE, oldRate / 20.0);
+        // A delayed increase leaves rate idle, whereas a delayed decrease only postpones a move.
+        return Math.abs(newRate - oldRate)
+                > Math.max(totalRate * URGENT_CHANGE, newRate > oldRate ? 0 : oldRate / 20.0);
     }
 }

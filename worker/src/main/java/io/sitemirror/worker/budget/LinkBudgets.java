@@ -18,6 +18,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,7 @@ public final class LinkBudgets implements AutoCloseable {
     private final Map<String, LeaseHolder> holders = new TreeMap<>();
     private final Map<String, LeaseGrantor> grantors = new TreeMap<>();
     private final Map<String, LinkConfig> links = new TreeMap<>();
+    private final Set<String> unansweredLinks = new HashSet<>();
     private final List<Cancellable> subscriptions = new ArrayList<>();
     private final String site;
     private final Transport transport;
@@ -147,16 +149,13 @@ public final class LinkBudgets implements AutoCloseable {
                 LeaseRequest request = LeaseRequest.parseFrom(message.nioBuffer());
                 LeaseGrantor grantor = grantors.get(request.getLink());
                 LinkConfig link = links.get(request.getLink());
-                LeaseHolder holder = holders.get(request.getLink());
+
                 // A holder may learn of a new leader or link before this worker does; it repeats its request.
-                if (grantor != null && link != null && holder != null) {
-                    grantor.onRequest(
-                            connection,
-                            request,
-                            link,
-                            assignments,
-                            holder.getMembershipStartNanos(),
-                            scheduler.getNanoTime());
+                if (grantor != null && link != null) {
+                    grantor.recordRequest(connection, request, link, scheduler.getNanoTime());
+                    if (unansweredLinks.add(request.getLink())) {
+                        scheduler.schedule(grantor.getBatchInterval(), () -> answerRequests(request.getLink()));
+                    }
                 }
             }
 
@@ -165,6 +164,16 @@ public final class LinkBudgets implements AutoCloseable {
                 // A closed connection does not prove that the holder has stopped sending.
             }
         };
+    }
+
+    private void answerRequests(String linkName) {
+        unansweredLinks.remove(linkName);
+        LeaseGrantor grantor = grantors.get(linkName);
+        LinkConfig link = links.get(linkName);
+        LeaseHolder holder = holders.get(linkName);
+        if (grantor != null && link != null && holder != null) {
+            grantor.answerRequests(link, assignments, holder.getMembershipStartNanos(), scheduler.getNanoTime());
+        }
     }
 
     private void reportMissingLease(String linkName, LeaseHolder holder) {
