@@ -23,4 +23,12 @@ public interface Transport {
      * <p>The transport does not reconnect after {@link ConnectionHandler#onClose}; the caller does.
      */
     Connection connect(String site, HostPort address, Service service, Executor executor, ConnectionHandler handler);
+
+    /**
+     * Runs {@code task} on {@code executor}, which must be the caller's, once the transport's thread has handled the events that wait for it.
+     * Timeouts that count such tasks do not mistake a local overload for a silent peer.
+     */
+    default void runAfterPendingEvents(Executor executor, Runnable task) {
+        task.run();
+    }
 }

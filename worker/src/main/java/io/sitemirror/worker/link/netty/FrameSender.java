@@ -156,6 +156,11 @@ final class FrameSender implements PacedFlow {
     }
 
     @Override
+    public boolean isInFirstFlight() {
+        return gate.isInFirstFlight();
+    }
+
+    @Override
     public long getSendableBytes() {
         if (!channel.isActive() || !channel.isWritable()) {
             return 0;
@@ -199,6 +204,10 @@ final class FrameSender implements PacedFlow {
     @Override
     public long sampleDelayedBytes() {
         discountPauses(0);
+        // A sample is a system call, and a leader has a nearly idle connection from every worker of the link.
+        if (window.getInFlightBytes() < DeliveryWindow.SLOW_RECEIPT_BYTES && gate.isSampleCurrent()) {
+            return 0;
+        }
         int previousCount = gate.getStatistics().retransmittedSegments();
         int unsentBytes = gate.sampleSocket();
         if (gate.getStatistics().retransmittedSegments() != previousCount) {

@@ -127,6 +127,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return connection;
     }
 
+    @Override
+    public void runAfterPendingEvents(Executor executor, Runnable task) {
+        scheduler.execute(() -> executor.execute(task));
+    }
+
     /** Closes all connections, after a short wait for queued messages. */
     @Override
     public void close() {

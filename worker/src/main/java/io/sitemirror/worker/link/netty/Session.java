@@ -121,6 +121,11 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
         startHandshake(credentials);
     }
 
+    /** The kernel reports its connect timeout as a ConnectException, which callers take for a refusal. */
+    void onConnectFailure(Throwable cause) {
+        abort(ticksSinceReceive < IDLE_TICKS / 2 ? cause : new SocketTimeoutException(cause.getMessage()));
+    }
+
     void startServerHandshake(@Nullable TlsCredentials credentials, Preamble preamble) throws ProtocolException {
         // The answer precedes the check, so that an incompatible client can name the cause too.
         startHandshake(credentials);

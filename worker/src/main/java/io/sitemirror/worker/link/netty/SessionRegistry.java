@@ -239,7 +239,7 @@ final class SessionRegistry implements Session.Observer {
                 }
                 session.startClientHandshake(credentials);
             } else {
-                session.abort(result.cause());
+                session.onConnectFailure(result.cause());
             }
         });
     }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * #releaseBytes}, and it accounts for the traffic that the kernel adds.
  */
 final class SocketGate extends ChannelDuplexHandler {
+    private static final long MAX_UNSAMPLED_BYTES = 1 << 10;
+    private static final long MAX_SAMPLE_AGE_NANOS = 100_000_000;
+
     private final Queue<ByteBuf> heldBuffers = new ArrayDeque<>();
     private final TrafficCounters.Counter counter;
     private final Runnable flushListener;
@@ -24,9 +27,12 @@ final class SocketGate extends ChannelDuplexHandler {
     private @Nullable ChannelHandlerContext context;
     private TcpStatistics statistics = TcpStatistics.INITIAL;
     private long accountedBytesSinceSample;
+    private long sampleNanos = System.nanoTime();
     private int heldBytes;
     private boolean bytesReceived;
     private boolean bytesSent;
+    private boolean firstBytesReleased;
+    private boolean firstFlightAnswered;
 
     /**
      * @param flushListener called when bytes wait for their release
@@ -46,6 +52,11 @@ final class SocketGate extends ChannelDuplexHandler {
     /** Returns the counters as of the last {@link #sampleSocket}. */
     TcpStatistics getStatistics() {
         return statistics;
+    }
+
+    /** Returns true until the peer has sent something after this side's first bytes. */
+    boolean isInFirstFlight() {
+        return !firstFlightAnswered;
     }
 
     int getHeldBytes() {
@@ -79,14 +90,22 @@ final class SocketGate extends ChannelDuplexHandler {
             socket.write(buffer, socket.voidPromise());
         }
         bytesSent |= releasedBytes > 0;
+        firstBytesReleased |= releasedBytes > 0;
         accountSentBytes(WireSize.addHeaders(releasedBytes));
         counter.receivedBytes.addAndGet(WireSize.getAcknowledgementSize(releasedBytes));
         socket.flush();
         return releasedBytes;
     }
 
+    /** Returns whether the socket has had so little traffic since a recent {@link #sampleSocket} that the next one can wait. */
+    boolean isSampleCurrent() {
+        return accountedBytesSinceSample < MAX_UNSAMPLED_BYTES
+                && System.nanoTime() - sampleNanos < MAX_SAMPLE_AGE_NANOS;
+    }
+
     /** Reports what the kernel has sent beyond the estimates, and returns the bytes that it has not sent yet. */
     int sampleSocket() {
+        sampleNanos = System.nanoTime();
         TcpStatistics current = context == null ? null : TcpStatistics.read(context.channel());
         if (context == null || current == null) {
             return 0;
@@ -118,6 +137,7 @@ final class SocketGate extends ChannelDuplexHandler {
     public void channelRead(ChannelHandlerContext socket, Object message) {
         int size = ((ByteBuf) message).readableBytes();
         bytesReceived = true;
+        firstFlightAnswered |= firstBytesReleased && heldBytes == 0;
         counter.receivedBytes.addAndGet(WireSize.addHeaders(size));
         // Without kernel statistics, a short segment is assumed to cause an acknowledgement of its own.
         int minAcknowledgementSize = Epoll.isAvailable() ? 0 : WireSize.HEADER_SIZE;

@@ -5,6 +5,11 @@ public interface PacedFlow {
     /** Returns the priority of the bytes that {@link #transmit} would write next. */
     Priority getPriority();
 
+    /** Returns whether the sendable bytes are this side's first of a handshake. */
+    default boolean isInFirstFlight() {
+        return false;
+    }
+
     /** Returns the TCP payload in bytes that the flow could write now, or 0 if it has none or its socket is full. */
     long getSendableBytes();
 

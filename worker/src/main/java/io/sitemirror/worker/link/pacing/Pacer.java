@@ -8,7 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides one worker's {@link Allowance} for one link among its connections: by priority, then round robin.
+ * Divides one worker's {@link Allowance} for one link among its connections, in the order of a {@link FlowQueue}.
  *
  * <p>Bytes that wait in a socket or a network queue reach the wire together with later ones. When such a queue has
  * drained, the pacer therefore charges its content a second time, within the same second.
@@ -33,8 +33,11 @@ public final class Pacer {
     private static final long SAMPLE_INTERVAL_NANOS = 5_000_000;
     private static final long COMPENSATION_INTERVAL_NANOS = 400_000_000;
 
+    /** The first flights of handshakes that are sent concurrently take about this long. */
+    private static final double FIRST_FLIGHT_SECONDS = 0.1;
+
     private final Set<PacedFlow> flows = new LinkedHashSet<>();
-    private final Set<PacedFlow> waitingFlows = new LinkedHashSet<>();
+    private final FlowQueue waitingFlows = new FlowQueue();
     private final Scheduler scheduler;
     private final Allowance allowance;
     private final PauseDetector pauseDetector;
@@ -63,12 +66,12 @@ public final class Pacer {
 
     public void removeFlow(PacedFlow flow) {
         flows.remove(flow);
-        waitingFlows.remove(flow);
+        waitingFlows.removeFlow(flow);
     }
 
     /** Lets {@code flow} transmit, now or later, until it has no sendable bytes. */
     public void requestTransmission(PacedFlow flow) {
-        waitingFlows.add(flow);
+        waitingFlows.addFlow(flow);
         serveFlows();
     }
 
@@ -152,14 +155,7 @@ public final class Pacer {
     }
 
     private @Nullable PacedFlow selectFlow() {
-        waitingFlows.removeIf(flow -> flow.getSendableBytes() == 0);
-        PacedFlow selected = null;
-        for (PacedFlow flow : waitingFlows) {
-            if (selected == null || flow.getPriority().compareTo(selected.getPriority()) < 0) {
-                selected = flow;
-            }
-        }
-        return selected;
+        return waitingFlows.selectFlow((long) ((reserveRate + allowance.getRate()) * FIRST_FLIGHT_SECONDS));
     }
 
     /** Gives {@code flow} one turn, or schedules a retry and returns false. */
@@ -180,8 +176,7 @@ public final class Pacer {
                     Duration.ofNanos(clamp(waitNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS)), this::serveFlows);
             return false;
         }
-        waitingFlows.remove(flow);
-        waitingFlows.add(flow);
+        waitingFlows.endTurn(flow);
         int maxWireSize = (int) Math.min(availableBytes, quantum);
         int maxBytes = sendableBytes <= maxWireSize ? (int) payloadBytes : WireSize.getMaxPayloadSize(maxWireSize);
         long wireBytes = WireSize.addHeaders(flow.transmit(maxBytes));
