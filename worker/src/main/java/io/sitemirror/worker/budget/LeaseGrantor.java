@@ -1,12 +1,12 @@
 package io.sitemirror.worker.budget;
 
-import java.time.Duration;
 import io.sitemirror.worker.config.LinkConfig;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.pacing.BudgetSplit;
 import io.sitemirror.worker.proto.LeaseRequest;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

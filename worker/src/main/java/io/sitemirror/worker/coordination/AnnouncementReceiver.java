@@ -18,7 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class AnnouncementReceiver implements ConnectionHandler {
     /** A validated {@link SiteDescription}. */
     record SiteState(
-            String senderAddress, String clusterId, SiteAssignment assignment, Map<String, Long> configDigests) {}
+            String senderAddress, String clusterId, SiteAssignment assignment, Map<String, Long> configDigests) {
+        static SiteState decode(String site, SiteDescription description) throws IOException {
+            if (!description.getClusterId().matches("\\p{Print}{1,255}")) {
+                throw new ProtocolException("Site " + site + " announced an invalid cluster ID");
+            }
+            return new SiteState(
+                    description.getSenderAddress(),
+                    description.getClusterId(),
+                    AssignmentCodec.decodeAssignment(site, description.getAssignment()),
+                    description.getConfigDigestsMap());
+        }
+    }
 
     private final ReconnectingConnection connection;
     private final Runnable onAnnouncement;
@@ -68,15 +79,7 @@ final class AnnouncementReceiver implements ConnectionHandler {
     public void onMessage(ByteBuf message) throws IOException {
         announcement = Announcement.parseFrom(message.nioBuffer());
         if (announcement.hasSite()) {
-            SiteDescription site = announcement.getSite();
-            if (!site.getClusterId().matches("\\p{Print}{1,255}")) {
-                throw new ProtocolException("Site " + connection.getPeerSite() + " announced an invalid cluster ID");
-            }
-            siteState = new SiteState(
-                    site.getSenderAddress(),
-                    site.getClusterId(),
-                    AssignmentCodec.decodeAssignment(connection.getPeerSite(), site.getAssignment()),
-                    site.getConfigDigestsMap());
+            siteState = SiteState.decode(connection.getPeerSite(), announcement.getSite());
         }
         onAnnouncement.run();
     }

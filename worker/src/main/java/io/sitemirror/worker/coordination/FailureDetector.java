@@ -4,6 +4,7 @@ import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.kafka.membership.GroupProtocol;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.proto.Announcement;
+import io.sitemirror.worker.proto.SiteDescription;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +24,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Workers form a ring ordered by their random incarnations, so neighbors rarely share a rack. Each observes its
  * successors up to the third one that it does not suspect. Time is counted in the observer's ticks, so its own pause
- * or overload does not count against a peer.
+ * or overload does not count against a peer. A tick passes through the transport's thread, as the heartbeats do.
+ *
+ * <p>Silence evicts only a peer that this observer has heard. Each eviction gives observers new peers, so slow
+ * connection attempts would otherwise cause further evictions, and one observer that receives nothing would evict the whole ring.
  *
  * <p>An observer evicts an incarnation again only after it was healthy for {@link #RECOVERY_TICKS}. A worker that
  * reaches the brokers but not its peers thus costs a bounded number of rebalances.
@@ -51,12 +56,19 @@ final class FailureDetector {
     private final WorkerContext context;
     private final GroupMember member;
     private final GroupProtocol protocol;
+    private final Consumer<SiteDescription> onPeerDescription;
     private List<WorkerInfo> successors = List.of();
+    private boolean tickPending;
 
-    FailureDetector(WorkerContext context, GroupMember member, GroupProtocol protocol) {
+    FailureDetector(
+            WorkerContext context,
+            GroupMember member,
+            GroupProtocol protocol,
+            Consumer<SiteDescription> onPeerDescription) {
         this.context = context;
         this.member = member;
         this.protocol = protocol;
+        this.onPeerDescription = onPeerDescription;
     }
 
     void setWorkers(List<WorkerInfo> workers) {
@@ -70,8 +82,14 @@ final class FailureDetector {
     }
 
     void onTick() {
-        peers.values().forEach(Peer::onTick);
-        updatePeers();
+        if (!tickPending) {
+            tickPending = true;
+            context.transport().runAfterPendingEvents(context.scheduler(), () -> {
+                tickPending = false;
+                peers.values().forEach(Peer::onTick);
+                updatePeers();
+            });
+        }
     }
 
     private void updatePeers() {
@@ -93,6 +111,7 @@ final class FailureDetector {
         private int silentTicks;
         private int isolatedTicks;
         private int healthyTicks;
+        private boolean heartbeatReceived;
         private boolean rebalancing;
         private boolean evictionInFlight;
 
@@ -115,6 +134,7 @@ final class FailureDetector {
                 evictedWorkers.remove(worker.address());
             }
             if (reason != null
+                    && (heartbeatReceived || isRefusingConnections())
                     && !evictionInFlight
                     && member.isCoordinatorReachable()
                     && !worker.equals(evictedWorkers.get(worker.address()))) {
@@ -133,7 +153,7 @@ final class FailureDetector {
 
         @Nullable
         String getEvictionReason() {
-            if (receiver.getLastFailure() instanceof ConnectException) {
+            if (isRefusingConnections()) {
                 return "it refuses connections";
             }
             if (silentTicks >= SILENCE_TIMEOUT_TICKS) {
@@ -147,15 +167,21 @@ final class FailureDetector {
             clearProblem();
         }
 
+        private boolean isRefusingConnections() {
+            return receiver.getLastFailure() instanceof ConnectException;
+        }
+
         private void onHeartbeat() {
             clearProblem();
+            heartbeatReceived = true;
             silentTicks = 0;
             Announcement announcement = receiver.getAnnouncement();
             if (announcement.getRebalancing() && !rebalancing) {
                 // Passes a rebalance around the ring, which is faster than waiting for each worker's next tick.
-                member.sendHeartbeat();
+                member.checkForRebalance();
             }
             rebalancing = announcement.getRebalancing();
+            onPeerDescription.accept(announcement.getSite());
             if (announcement.getConfirmed()) {
                 receiver.getSiteState().ifPresent(site -> member.onPeerAssignment(site.assignment()));
             }
@@ -176,7 +202,7 @@ final class FailureDetector {
                     () -> {
                         evictionInFlight = false;
                         evictedWorkers.put(worker.address(), worker);
-                        member.sendHeartbeat();
+                        member.checkForRebalance();
                     },
                     failure -> evictionInFlight = false);
         }

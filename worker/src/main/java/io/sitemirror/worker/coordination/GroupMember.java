@@ -68,6 +68,7 @@ final class GroupMember {
     private int evaluatedCapacityPercent;
     private long reachableUntilNanos;
     private boolean heartbeatInFlight;
+    private boolean heartbeatOutdated;
     private boolean syncInFlight;
     private boolean coordinatorLost;
 
@@ -124,6 +125,7 @@ final class GroupMember {
             return;
         }
         heartbeatInFlight = true;
+        heartbeatOutdated = false;
         Consumer<Optional<KafkaException>> onResult = ignoreIfStale(this::onHeartbeatResult);
         Consumer<Optional<KafkaException>> onCompletion = failure -> {
             heartbeatInFlight = false;
@@ -131,12 +133,21 @@ final class GroupMember {
                 recordResponse();
             }
             onResult.accept(failure);
+            if (heartbeatOutdated && state == State.STABLE) {
+                sendHeartbeat();
+            }
         };
         protocol.sendHeartbeat(
                 memberId,
                 generation,
                 () -> onCompletion.accept(Optional.empty()),
                 failure -> onCompletion.accept(Optional.of(failure)));
+    }
+
+    /** Asks the coordinator about a rebalance that has just begun. The answer to a heartbeat in flight may precede it. */
+    void checkForRebalance() {
+        heartbeatOutdated = true;
+        sendHeartbeat();
     }
 
     /** Confirms with SyncGroup, because a coordinator that is still loading accepts every heartbeat. */

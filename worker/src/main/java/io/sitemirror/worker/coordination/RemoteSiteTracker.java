@@ -3,6 +3,8 @@ package io.sitemirror.worker.coordination;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.AnnouncementReceiver.SiteState;
 import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.proto.SiteDescription;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -12,14 +14,20 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows the assignment of one other site through two of its workers, so that the failure of either delays nothing.
  *
  * <p>A higher generation replaces the known assignment at once. Generations restart when Kafka deletes an empty
  * group, so any other confirmed assignment replaces it once no sender has confirmed it for {@link #REGRESSION_DELAY_TICKS}.
+ *
+ * <p>The first assignment may also come from a worker of the local site. A seed without a lease can answer only a few
+ * workers, and one answer then suffices for all.
  */
 final class RemoteSiteTracker {
+    private static final Logger LOG = LoggerFactory.getLogger(RemoteSiteTracker.class);
     private static final String CONFIG_MISMATCH = "config_mismatch";
     private static final String SITE_UNREACHABLE = "site_unreachable";
 
@@ -36,6 +44,9 @@ final class RemoteSiteTracker {
     private final Runnable onChange;
     private @Nullable SiteAssignment assignment;
     private List<HostPort> seeds = List.of();
+    /** Null until a state was applied. */
+    private @Nullable String clusterId;
+
     private int ticksSinceConfirmation;
     private int mismatchTicks;
     private int unreachableTicks;
@@ -55,6 +66,26 @@ final class RemoteSiteTracker {
 
     Optional<SiteAssignment> getAssignment() {
         return Optional.ofNullable(assignment);
+    }
+
+    /** Describes the site for {@link #adoptDescription} at other workers. */
+    Optional<SiteDescription> createDescription() {
+        return getAssignment()
+                .map(known -> SiteDescription.newBuilder()
+                        .setClusterId(Objects.requireNonNull(clusterId))
+                        .setAssignment(AssignmentCodec.encodeAssignment(known))
+                        .build());
+    }
+
+    /** Applies a local worker's description of the site, unless something is known about the site already. */
+    void adoptDescription(SiteDescription description) {
+        try {
+            if (clusterId == null) {
+                applyState(SiteState.decode(site, description), false);
+            }
+        } catch (IOException e) {
+            LOG.warn("A local worker sent an invalid description: {}", e.getMessage());
+        }
     }
 
     void onTick(Map<String, Long> localDigests) {
@@ -102,6 +133,7 @@ final class RemoteSiteTracker {
 
     private void applyState(SiteState state, boolean confirmed) {
         SiteAssignment previous = assignment;
+        clusterId = state.clusterId();
         if (!verifier.verifyClusterId(site, state.clusterId())) {
             assignment = null;
         } else if (previous == null

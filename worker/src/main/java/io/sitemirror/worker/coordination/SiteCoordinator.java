@@ -29,6 +29,7 @@ final class SiteCoordinator {
     private final Cancellable configSubscription;
     private Map<String, Long> configDigests = Map.of();
     private @Nullable SiteDescription description;
+    private @Nullable SiteDescription descriptionWithRemoteSites;
 
     SiteCoordinator(
             WorkerContext context,
@@ -40,7 +41,7 @@ final class SiteCoordinator {
         this.identity = identity;
         this.assignments = assignments;
         member = new GroupMember(context, identity, protocol, this::onMemberChange);
-        failureDetector = new FailureDetector(context, member, protocol);
+        failureDetector = new FailureDetector(context, member, protocol, this::adoptRemoteSites);
         verifier = new ClusterIdVerifier(context, registry, identity.clusterId());
         heartbeatAnnouncer = new Announcer(context, Service.HEARTBEAT);
         directoryAnnouncer = new Announcer(context, Service.DIRECTORY);
@@ -79,8 +80,7 @@ final class SiteCoordinator {
             if (!site.equals(context.site())) {
                 remoteSites
                         .computeIfAbsent(
-                                site,
-                                unused -> new RemoteSiteTracker(context, site, verifier, this::publishAssignments))
+                                site, unused -> new RemoteSiteTracker(context, site, verifier, this::onRemoteChange))
                         .setSeeds(siteConfig.workers());
             }
         });
@@ -98,6 +98,21 @@ final class SiteCoordinator {
             updateDescription();
         }
         announceState();
+    }
+
+    private void onRemoteChange() {
+        publishAssignments();
+        updateDescription();
+        announceState();
+    }
+
+    private void adoptRemoteSites(SiteDescription peerDescription) {
+        peerDescription.getRemoteSitesMap().forEach((site, remoteDescription) -> {
+            RemoteSiteTracker tracker = remoteSites.get(site);
+            if (tracker != null) {
+                tracker.adoptDescription(remoteDescription);
+            }
+        });
     }
 
     private void publishAssignments() {
@@ -121,6 +136,10 @@ final class SiteCoordinator {
                     .setAssignment(AssignmentCodec.encodeAssignment(assignment))
                     .putAllConfigDigests(configDigests)
                     .build();
+            SiteDescription.Builder builder = description.toBuilder();
+            remoteSites.forEach((site, tracker) ->
+                    tracker.createDescription().ifPresent(remote -> builder.putRemoteSites(site, remote)));
+            descriptionWithRemoteSites = builder.build();
         }
     }
 
@@ -131,6 +150,9 @@ final class SiteCoordinator {
             announcement.setSite(description);
         }
         directoryAnnouncer.publish(announcement.build());
+        if (descriptionWithRemoteSites != null) {
+            announcement.setSite(descriptionWithRemoteSites);
+        }
         heartbeatAnnouncer.publish(announcement
                 .setCoordinatorReachable(member.isCoordinatorReachable())
                 .setRebalancing(!member.isStable())

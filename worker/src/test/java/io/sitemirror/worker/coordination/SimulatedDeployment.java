@@ -105,10 +105,7 @@ final class SimulatedDeployment {
         void startWorker(int index, IntSupplier capacityPercent) {
             Optional.ofNullable(workers.get(index))
                     .ifPresent(previous -> previous.process().kill());
-            HostPort seed = Objects.requireNonNull(THREE_SITES.sites().get(name))
-                    .workers()
-                    .get(0);
-            WorkerInfo self = new WorkerInfo(new HostPort(seed.host(), seed.port() + 100 * index), random.nextLong());
+            WorkerInfo self = new WorkerInfo(getAddress(index), random.nextLong());
             SimulatedProcess process = new SimulatedProcess(simulation, Duration.ofMinutes(random.nextInt(-60, 60)));
             WorkerContext context = new WorkerContext(
                     name,
@@ -129,6 +126,13 @@ final class SimulatedDeployment {
                                     process::kill),
                             context.problems()));
             advanceMillis(random.nextInt(250));
+        }
+
+        HostPort getAddress(int index) {
+            HostPort seed = Objects.requireNonNull(THREE_SITES.sites().get(name))
+                    .workers()
+                    .get(0);
+            return new HostPort(seed.host(), seed.port() + 100 * index);
         }
 
         Worker getWorker(int index) {

@@ -59,6 +59,7 @@ final class SimulatedGroupCoordinator {
     private State state = State.STABLE;
     private int generation;
     private int memberIdCount;
+    private int evictionCount;
     private boolean available = true;
 
     SimulatedGroupCoordinator(ManualScheduler simulation, Random random) {
@@ -69,6 +70,11 @@ final class SimulatedGroupCoordinator {
 
     int getGeneration() {
         return generation;
+    }
+
+    /** Returns how often a member has asked for the removal of another. */
+    int getEvictionCount() {
+        return evictionCount;
     }
 
     /** Starts or ends a failover, after which every session starts anew. */
@@ -269,6 +275,7 @@ final class SimulatedGroupCoordinator {
         public void removeMember(
                 String instanceId, String reason, Runnable onSuccess, Consumer<KafkaException> onFailure) {
             sendRequest(REQUEST_TIMEOUT, unused -> onSuccess.run(), onFailure, reply -> {
+                evictionCount += instanceId.equals(ownInstanceId) ? 0 : 1;
                 removeInstance(instanceId);
                 reply.onSuccess().accept(instanceId);
             });
