@@ -28,6 +28,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Pinned: io.sitemirror.worker.kafka uses classes of kafka-clients that are not public API. -->
     <kafka.version>4.4.0</kafka.version>
+    <jazzer.version>0.30.0</jazzer.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -Xep:StringSplitter:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
   </properties>

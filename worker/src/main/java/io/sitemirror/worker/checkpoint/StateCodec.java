@@ -55,6 +55,14 @@ final class StateCodec {
 
     /** Loads the latest value of each key into the empty {@code state}, and returns the stored progress. */
     static StoredShardProgress restoreState(Map<ByteBuffer, ByteBuffer> records, ShardState state) throws IOException {
+        try {
+            return restoreRecords(records, state);
+        } catch (IndexOutOfBoundsException e) {
+            throw new IOException("A record has an invalid table index: " + e.getMessage(), e);
+        }
+    }
+
+    private static StoredShardProgress restoreRecords(Map<ByteBuffer, ByteBuffer> records, ShardState state) throws IOException {
         StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
         Map<CheckpointGeneration, Generation> generations = new HashMap<>();
         for (Map.Entry<ByteBuffer, ByteBuffer> record : records.entrySet()) {

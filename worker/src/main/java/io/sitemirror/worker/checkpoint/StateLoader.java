@@ -65,7 +65,7 @@ final class StateLoader {
         StoredShardProgress progress;
         try {
             progress = StateCodec.restoreState(records, state);
-        } catch (IOException | IndexOutOfBoundsException e) {
+        } catch (IOException e) {
             session.fail(new KafkaException("Cannot decode " + partition + ": " + e.getMessage(), e));
             return;
         }

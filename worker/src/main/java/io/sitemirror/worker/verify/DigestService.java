@@ -107,7 +107,9 @@ public final class DigestService implements AutoCloseable {
             Map<String, OriginTopic> topics = new HashMap<>(catalog.get().exportedTopics());
             topics.keySet().removeIf(name -> !config.get().hasFlow(site, peerSite, name));
             return CompletableFuture.supplyAsync(
-                    () -> OriginDigests.answerRequest(request, topics, clients).toByteArray(), readerThread);
+                    () -> OriginDigests.answerRequest(request, topics, () -> new RangeReader(clients))
+                            .toByteArray(),
+                    readerThread);
         }
         SiteAssignment origin = membership.getAssignments().get().get(request.getOriginSite());
         if (origin == null || !peerSite.equals(site)) {

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.verify;
 
-import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.proto.DigestRange;
 import io.sitemirror.worker.proto.DigestRequest;
 import io.sitemirror.worker.proto.DigestResponse;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -44,7 +44,7 @@ final class OriginDigests {
 
     /** Reads the requested ranges, but only those of {@code exportedTopics}. Blocks. */
     static DigestResponse answerRequest(
-            DigestRequest request, Map<String, OriginTopic> exportedTopics, KafkaClients clients) {
+            DigestRequest request, Map<String, OriginTopic> exportedTopics, Supplier<RangeReader> readerFactory) {
         OriginDigests digests = new OriginDigests();
         List<RangeState> states =
                 request.getRangesList().stream().map(RangeState::new).toList();
@@ -56,7 +56,7 @@ final class OriginDigests {
                 digests.exportedRanges.put(new TopicPartition(topic.name(), partition), state);
             }
         }
-        try (RangeReader reader = new RangeReader(clients)) {
+        try (RangeReader reader = readerFactory.get()) {
             Map<TopicPartition, OffsetRange> ranges = reader.getLogRanges(digests.exportedRanges.keySet());
             ranges.replaceAll(digests::intersectWithRequest);
             reader.readRanges(ranges, digests::addRecord);

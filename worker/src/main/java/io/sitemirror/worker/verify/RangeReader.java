@@ -6,11 +6,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -23,17 +22,21 @@ public final class RangeReader implements AutoCloseable {
     /** The offsets from {@code firstOffset} up to, but excluding, {@code endOffset}. */
     public record OffsetRange(long firstOffset, long endOffset) {}
 
-    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final Consumer<byte[], byte[]> consumer;
 
     public RangeReader(KafkaClients clients) {
-        consumer = clients.createConsumer(
+        this(clients.createConsumer(
                 "range-reader",
                 IsolationLevel.READ_COMMITTED,
                 Map.of(
                         ConsumerConfig.FETCH_MAX_BYTES_CONFIG,
                         FETCH_BYTES_PER_BROKER,
                         ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
-                        20));
+                        20)));
+    }
+
+    RangeReader(Consumer<byte[], byte[]> consumer) {
+        this.consumer = consumer;
     }
 
     /** Returns each partition's range from its log start to its last stable offset. */
@@ -47,7 +50,9 @@ public final class RangeReader implements AutoCloseable {
     }
 
     /** Passes the records of {@code ranges} to {@code handler}, in offset order per partition. */
-    public void readRanges(Map<TopicPartition, OffsetRange> ranges, Consumer<ConsumerRecord<byte[], byte[]>> handler) {
+    public void readRanges(
+            Map<TopicPartition, OffsetRange> ranges,
+            java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> handler) {
         Map<TopicPartition, OffsetRange> remaining = new HashMap<>(ranges);
         remaining.values().removeIf(range -> range.firstOffset() >= range.endOffset());
         consumer.unsubscribe();

@@ -105,6 +105,38 @@ public final class SimulatedNetwork {
         simulation.execute(this::checkEndpoints);
     }
 
+    /** Opens a connection from a client at {@code clientSite} that ignores all responses. */
+    public Connection connectClient(String clientSite, String site, HostPort address, Service service) {
+        return addWorker(clientSite, new HostPort("client", 1))
+                .connect(site, address, service, simulation, new ConnectionHandler() {
+                    @Override
+                    public void onMessage(ByteBuf message) {}
+
+                    @Override
+                    public void onClose(Throwable cause) {}
+                });
+    }
+
+    /** Delivers {@code message} to each open connection of {@code service} that {@code site} accepted from {@code peerSite}. */
+    public void injectRequest(String site, String peerSite, Service service, byte[] message) {
+        injectMessage(new Route<>(peerSite, site), service, true, message);
+    }
+
+    /** Delivers {@code message} to each open connection of {@code service} that {@code site} made to {@code peerSite}. */
+    public void injectResponse(String site, String peerSite, Service service, byte[] message) {
+        injectMessage(new Route<>(peerSite, site), service, false, message);
+    }
+
+    private void injectMessage(Route<String> route, Service service, boolean accepted, byte[] message) {
+        endpoints.stream()
+                .filter(endpoint -> !endpoint.closed
+                        && endpoint.peer != null
+                        && endpoint.service == service
+                        && endpoint.accepted == accepted
+                        && route.equals(new Route<>(endpoint.peerId.site, endpoint.node.id.site)))
+                .forEach(endpoint -> endpoint.dispatch(() -> endpoint.receive(message)));
+    }
+
     private boolean isCut(NodeId from, NodeId to) {
         return !cuts.isEmpty()
                 && (cuts.contains(new Route<>(from.site, to.site))
@@ -140,7 +172,7 @@ public final class SimulatedNetwork {
         @Override
         public Connection connect(
                 String site, HostPort address, Service service, Executor executor, ConnectionHandler handler) {
-            Endpoint client = new Endpoint(this, new NodeId(site, address), executor);
+            Endpoint client = new Endpoint(this, new NodeId(site, address), service, false, executor);
             client.handler = handler;
             simulation.schedule(getDelay(id, client.peerId), () -> acceptConnection(client, service));
             return client;
@@ -156,7 +188,7 @@ public final class SimulatedNetwork {
                 client.dispatch(() -> client.fail(new ConnectException("connection refused by " + client.peerId)));
                 return;
             }
-            Endpoint server = new Endpoint(target, id, listener.executor);
+            Endpoint server = new Endpoint(target, id, service, true, listener.executor);
             server.peer = client;
             client.peer = server;
             server.dispatch(() -> {
@@ -175,6 +207,8 @@ public final class SimulatedNetwork {
         private final Queue<Runnable> arrivals = new ArrayDeque<>();
         private final Node node;
         private final NodeId peerId;
+        private final Service service;
+        private final boolean accepted;
         private final Executor executor;
         private @Nullable ConnectionHandler handler;
         private @Nullable Endpoint peer;
@@ -184,7 +218,9 @@ public final class SimulatedNetwork {
         private boolean writable = true;
         private boolean closed;
 
-        Endpoint(Node node, NodeId peerId, Executor executor) {
+        Endpoint(Node node, NodeId peerId, Service service, boolean accepted, Executor executor) {
+            this.service = service;
+            this.accepted = accepted;
             this.node = node;
             this.peerId = peerId;
             this.executor = executor;

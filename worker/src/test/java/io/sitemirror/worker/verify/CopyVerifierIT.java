@@ -99,7 +99,8 @@ class CopyVerifierIT {
     void revealsNothingAboutUnexportedTopic() throws Exception {
         copyRecords("value", 0, 1);
 
-        VerificationReport report = verifyAgainst(request -> OriginDigests.answerRequest(request, Map.of(), clients));
+        VerificationReport report = verifyAgainst(
+                request -> OriginDigests.answerRequest(request, Map.of(), () -> new RangeReader(clients)));
 
         assertThat(List.of(report.getIdenticalRecords(), report.getUncomparableRecords(), report.getTrailingOffsets()))
                 .containsExactly(0L, 2L, 0L);
@@ -132,7 +133,8 @@ class CopyVerifierIT {
 
     private VerificationReport verifyCopy(String cleanupPolicy) {
         OriginTopic originTopic = new OriginTopic("east", topic, topicId, 1, Map.of("cleanup.policy", cleanupPolicy));
-        return verifyAgainst(request -> OriginDigests.answerRequest(request, Map.of(topic, originTopic), clients));
+        return verifyAgainst(request ->
+                OriginDigests.answerRequest(request, Map.of(topic, originTopic), () -> new RangeReader(clients)));
     }
 
     private VerificationReport verifyAgainst(CopyVerifier.Origin origin) {
