@@ -16,4 +16,14 @@ public record MigrationConfig(
     public boolean isEnabled() {
         return adoptTopics || compatibilityTopics;
     }
+
+    /** Returns the topic in which MirrorMaker 2 stores its progress at a target by default. */
+    public static String getMirrorMakerOffsetTopic(String originSite) {
+        return "mm2-offsets." + originSite + ".internal";
+    }
+
+    /** Returns the default group of MirrorMaker 2's processes at a target. */
+    public static String getMirrorMakerGroup(String originSite) {
+        return originSite + "-mm2";
+    }
 }

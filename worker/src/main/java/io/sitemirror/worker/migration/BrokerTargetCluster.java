@@ -1,5 +1,6 @@
 package io.sitemirror.worker.migration;
 
+import io.sitemirror.worker.config.MigrationConfig;
 import static io.sitemirror.worker.topic.TopicAdmin.getResult;
 
 import io.sitemirror.worker.kafka.KafkaClients;
@@ -50,7 +51,7 @@ final class BrokerTargetCluster implements TargetCluster {
     public boolean isMirrorMakerRunning(String originSite) {
         DescribeClassicGroupsOptions options = new DescribeClassicGroupsOptions().timeoutMs((int) TIMEOUT.toMillis());
         try {
-            return getResult(admin.describeClassicGroups(List.of(originSite + "-mm2"), options)
+            return getResult(admin.describeClassicGroups(List.of(MigrationConfig.getMirrorMakerGroup(originSite)), options)
                             .all())
                     .values()
                     .stream()
@@ -63,7 +64,7 @@ final class BrokerTargetCluster implements TargetCluster {
     @Override
     public StoredProgress readProgress(String originSite) {
         Map<TopicPartition, LogOffsets> offsets =
-                listOffsets(listPartitions("mm2-offsets." + originSite + ".internal"));
+                listOffsets(listPartitions(MigrationConfig.getMirrorMakerOffsetTopic(originSite)));
         CachedProgress cached = progressBySite.get(originSite);
         if (cached == null || !cached.offsets().equals(offsets)) {
             cached = new CachedProgress(offsets, readOffsetTopic(originSite, offsets));

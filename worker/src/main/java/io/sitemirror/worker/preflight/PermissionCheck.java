@@ -37,7 +37,11 @@ final class PermissionCheck {
         requireOperations(findTopics(OFFSETS_TOPIC), AclOperation.READ);
         requireOwnership(InternalTopics.PREFIX);
         for (String origin : topics.config().getOtherSites(topics.site())) {
-            requireOwnership(OriginPartition.getRemoteTopicName(origin, ""));
+            String prefix = OriginPartition.getRemoteTopicName(origin, "");
+            requireOwnership(prefix);
+            if (topics.config().migration().adoptTopics() && !findTopics(prefix).isEmpty()) {
+                requireMirrorMakerProgress(origin);
+            }
         }
         requireAuthorized(admin.describeTopics(List.of(OFFSETS_TOPIC)).allTopicNames(), "READ on topic", OFFSETS_TOPIC);
         requireAuthorized(
@@ -94,6 +98,14 @@ final class PermissionCheck {
                         .all(),
                 "CREATE on topic prefix",
                 prefix);
+    }
+
+    private void requireMirrorMakerProgress(String origin) throws ExecutionException, InterruptedException {
+        String topic = MigrationConfig.getMirrorMakerOffsetTopic(origin);
+        String group = MigrationConfig.getMirrorMakerGroup(origin);
+        requireOperations(findTopics(topic), AclOperation.READ);
+        requireAuthorized(admin.describeTopics(List.of(topic)).allTopicNames(), "READ on topic", topic);
+        requireAuthorized(admin.listConsumerGroupOffsets(group).all(), "DESCRIBE on group", group);
     }
 
     private void requireAuthorized(KafkaFuture<?> probe, String permission, String resource)

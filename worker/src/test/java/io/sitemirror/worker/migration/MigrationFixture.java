@@ -1,5 +1,8 @@
 package io.sitemirror.worker.migration;
 
+import java.util.Locale;
+import org.apache.kafka.common.test.JaasUtils;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.cli.Main;
@@ -18,17 +21,19 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.connect.mirror.MirrorMaker;
 
-/** Two one-broker sites, with MirrorMaker 2 and the workers as processes. The only flow is from north to east. */
+/** Two one-broker sites with SASL and an authorizer, and MirrorMaker 2 and the workers as processes. The only flow is from north to east. */
 final class MigrationFixture implements AutoCloseable {
     private static final String MIRROR_MAKER = "mm2";
+    private static final String CONFIG_FILE = "sitemirror.yaml";
     private static final String MIRROR_MAKER_CLIENT_JAR = "target/mirror-maker/kafka-clients.jar";
 
-    final EmbeddedKafka north = new EmbeddedKafka(1, Map.of("auto.create.topics.enable", "false"));
-    final EmbeddedKafka east = new EmbeddedKafka(1, Map.of("auto.create.topics.enable", "false"));
+    final EmbeddedKafka north = new EmbeddedKafka(1, Map.of("auto.create.topics.enable", "false"), SecurityProtocol.SASL_PLAINTEXT);
+    final EmbeddedKafka east = new EmbeddedKafka(1, Map.of("auto.create.topics.enable", "false"), SecurityProtocol.SASL_PLAINTEXT);
 
     private final Map<String, Process> processes = new HashMap<>();
     private final Path directory;
     private final Path propertiesFile;
+    private List<String> addresses;
 
     MigrationFixture(Path directory) {
         this.directory = directory;
@@ -40,6 +45,9 @@ final class MigrationFixture implements AutoCloseable {
                 clusters = north, east
                 north.bootstrap.servers = %s
                 east.bootstrap.servers = %s
+                security.protocol = SASL_PLAINTEXT
+                sasl.mechanism = PLAIN
+                sasl.jaas.config = %s
                 north->east.enabled = true
                 emit.heartbeats.enabled = false
                 north->east.emit.heartbeats.enabled = true
@@ -59,7 +67,7 @@ final class MigrationFixture implements AutoCloseable {
                 east.offset.flush.timeout.ms = 60000
                 task.shutdown.graceful.timeout.ms = 60000
                 """.formatted(
-                        north.getCluster().bootstrapServers(), east.getCluster().bootstrapServers()));
+                        north.getCluster().bootstrapServers(), east.getCluster().bootstrapServers(), east.getClientProperties().get("sasl.jaas.config")));
         startProcess(MIRROR_MAKER, MirrorMaker.class, propertiesFile.toString());
     }
 
@@ -72,9 +80,9 @@ final class MigrationFixture implements AutoCloseable {
                 .isTrue();
     }
 
-    /** Converts MirrorMaker 2's file, edits it as an operator would, and starts one worker per site. */
-    void startWorkers() throws IOException {
-        List<String> addresses = findFreeAddresses(4);
+    /** Converts MirrorMaker 2's file, and edits it as an operator would. */
+    void convertConfig() throws IOException {
+        addresses = findFreeAddresses(4);
         String yaml = ConfigConverter.convertFile(propertiesFile)
                 .yaml()
                 .replace("mirror.north.example:7400", addresses.get(0))
@@ -82,32 +90,19 @@ final class MigrationFixture implements AutoCloseable {
                 .replace("ca: ca.pem", "enabled: false")
                 .replace("  factor: 1", "  factor: 1\n  shards: 1")
                 .replace("compatibility-topics: false", "compatibility-topics: true");
-        String configFile =
-                Files.writeString(directory.resolve("sitemirror.yaml"), yaml).toString();
-        startProcess(
-                "north",
-                Main.class,
-                "worker",
-                "--config",
-                configFile,
-                "--site",
-                "north",
-                "--listen",
-                addresses.get(0),
-                "--http",
-                addresses.get(2));
-        startProcess(
-                "east",
-                Main.class,
-                "worker",
-                "--config",
-                configFile,
-                "--site",
-                "east",
-                "--listen",
-                addresses.get(1),
-                "--http",
-                addresses.get(3));
+        Files.writeString(directory.resolve(CONFIG_FILE), yaml);
+    }
+
+    void startWorkers() throws IOException {
+        startCommand("north", "north", "worker", "--listen", addresses.get(0), "--http", addresses.get(2));
+        startCommand("east", "east", "worker", "--listen", addresses.get(1), "--http", addresses.get(3));
+    }
+
+    /** Returns the output of {@code sitemirror check} at East. */
+    String checkEast() throws IOException, InterruptedException {
+        startCommand("check", "east", "check");
+        processes.get("check").waitFor();
+        return readLog("check");
     }
 
     String readLog(String processName) throws IOException {
@@ -124,6 +119,12 @@ final class MigrationFixture implements AutoCloseable {
         }
     }
 
+    private void startCommand(String processName, String site, String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.addAll(List.of("--config", directory.resolve(CONFIG_FILE).toString(), "--site", site));
+        startProcess(processName, Main.class, command.toArray(String[]::new));
+    }
+
     private void startProcess(String name, Class<?> mainClass, String... arguments) throws IOException {
         String classPath = (name.equals(MIRROR_MAKER) ? MIRROR_MAKER_CLIENT_JAR + File.pathSeparator : "")
                 + System.getProperty("java.class.path");
@@ -131,9 +132,13 @@ final class MigrationFixture implements AutoCloseable {
         List<String> command = new ArrayList<>(
                 List.of(java, "-Xmx256m", "-XX:TieredStopAtLevel=1", "-cp", classPath, mainClass.getName()));
         command.addAll(List.of(arguments));
+        ProcessBuilder builder = new ProcessBuilder(command);
+        for (String variable : List.of("NORTH_SASL_JAAS_CONFIG", "EAST_SASL_JAAS_CONFIG")) {
+            builder.environment().put(variable, EmbeddedKafka.createJaasConfig(JaasUtils.KAFKA_PLAIN_USER1, JaasUtils.KAFKA_PLAIN_USER1_PASSWORD));
+        }
         processes.put(
                 name,
-                new ProcessBuilder(command)
+                builder
                         .redirectErrorStream(true)
                         .redirectOutput(directory.resolve(name + ".log").toFile())
                         .start());

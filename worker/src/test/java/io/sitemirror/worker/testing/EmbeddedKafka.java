@@ -1,5 +1,8 @@
 package io.sitemirror.worker.testing;
 
+import org.apache.kafka.common.security.plain.PlainLoginModule;
+import org.apache.kafka.common.test.JaasUtils;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.test.KafkaClusterTestKit;
@@ -10,10 +13,18 @@ public final class EmbeddedKafka implements AutoCloseable {
     private static EmbeddedKafka shared;
 
     private final KafkaClusterTestKit cluster;
+    private final SecurityProtocol protocol;
 
     /** Starts {@code brokerCount} brokers with {@code brokerProperties} over the test defaults. */
     public EmbeddedKafka(int brokerCount, Map<String, String> brokerProperties) {
+        this(brokerCount, brokerProperties, SecurityProtocol.PLAINTEXT);
+    }
+
+    /** With {@code SASL_PLAINTEXT}, the brokers have an authorizer, and this class's clients are superusers. */
+    public EmbeddedKafka(int brokerCount, Map<String, String> brokerProperties, SecurityProtocol protocol) {
+        this.protocol = protocol;
         TestKitNodes nodes = new TestKitNodes.Builder()
+.setBrokerSecurityProtocol(protocol).setControllerSecurityProtocol(protocol)
                 .setNumControllerNodes(1)
                 .setNumBrokerNodes(brokerCount)
                 .build();
@@ -51,7 +62,12 @@ public final class EmbeddedKafka implements AutoCloseable {
     }
 
     public Map<String, Object> getClientProperties() {
-        return Map.of("bootstrap.servers", cluster.bootstrapServers());
+        return protocol == SecurityProtocol.PLAINTEXT ? Map.of("bootstrap.servers", cluster.bootstrapServers())
+: Map.of("bootstrap.servers", cluster.bootstrapServers(), "security.protocol", protocol.name, "sasl.mechanism", "PLAIN", "sasl.jaas.config", createJaasConfig(JaasUtils.KAFKA_PLAIN_ADMIN, JaasUtils.KAFKA_PLAIN_ADMIN_PASSWORD));
+    }
+
+    public static String createJaasConfig(String user, String password) {
+        return "%s required username=\"%s\" password=\"%s\";".formatted(PlainLoginModule.class.getName(), user, password);
     }
 
     public Admin createAdmin() {
