@@ -62,7 +62,8 @@ final class StateCodec {
         }
     }
 
-    private static StoredShardProgress restoreRecords(Map<ByteBuffer, ByteBuffer> records, ShardState state) throws IOException {
+    private static StoredShardProgress restoreRecords(Map<ByteBuffer, ByteBuffer> records, ShardState state)
+            throws IOException {
         StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
         Map<CheckpointGeneration, Generation> generations = new HashMap<>();
         for (Map.Entry<ByteBuffer, ByteBuffer> record : records.entrySet()) {

@@ -1,8 +1,8 @@
 package io.sitemirror.worker.migration;
 
-import io.sitemirror.worker.config.MigrationConfig;
 import static io.sitemirror.worker.topic.TopicAdmin.getResult;
 
+import io.sitemirror.worker.config.MigrationConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.topic.TopicAdmin;
 import io.sitemirror.worker.topic.TopicConsumers;
@@ -51,7 +51,8 @@ final class BrokerTargetCluster implements TargetCluster {
     public boolean isMirrorMakerRunning(String originSite) {
         DescribeClassicGroupsOptions options = new DescribeClassicGroupsOptions().timeoutMs((int) TIMEOUT.toMillis());
         try {
-            return getResult(admin.describeClassicGroups(List.of(MigrationConfig.getMirrorMakerGroup(originSite)), options)
+            return getResult(admin.describeClassicGroups(
+                                    List.of(MigrationConfig.getMirrorMakerGroup(originSite)), options)
                             .all())
                     .values()
                     .stream()

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.preflight;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.MigrationConfig;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.topic.InternalTopics;
 import java.util.ArrayList;

@@ -32,13 +32,13 @@ public class StateCodecFuzzTest {
             @NotNull StoredPositionBlock block,
             int blockIndex,
             @NotNull StoredSubscription subscription,
-            StoredCheckpointKey key,
+            byte[] key,
             byte @NotNull [] value)
             throws IOException {
         Map<ByteBuffer, ByteBuffer> records = createRecords(block, blockIndex);
         records.put(encodeMessage(createKey().setSubscription("").build()), encodeMessage(subscription));
         if (key != null) {
-            records.put(encodeMessage(key), ByteBuffer.wrap(value));
+            records.put(ByteBuffer.wrap(key), ByteBuffer.wrap(value));
         }
         loadAndEvaluate(records);
     }

@@ -13,32 +13,42 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
-import org.apache.kafka.common.test.JaasUtils;
-import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.test.JaasUtils;
 
 /** Grants the workers the rows of a document's ACL table. */
 final class DocumentedAcls {
     private DocumentedAcls() {}
 
     static void grantAcls(Admin admin, String document, String localTopic, String otherSite) throws Exception {
-        List<AclBinding> bindings = Documents.findAll(Documents.read(Path.of("docs", document)), "(?m)^ *\\| (\\w+ \\| `.*)").stream()
-                .flatMap(row -> parseRow(row.replace("TOPIC", localTopic).replaceAll("SITE|ORIGIN", otherSite)))
-                .toList();
+        List<AclBinding> bindings =
+                Documents.findAll(Documents.read(Path.of("docs", document)), "(?m)^ *\\| (\\w+ \\| `.*)").stream()
+                        .flatMap(
+                                row -> parseRow(row.replace("TOPIC", localTopic).replaceAll("SITE|ORIGIN", otherSite)))
+                        .toList();
         assertThat(bindings).isNotEmpty();
         admin.createAcls(bindings).all().get();
         await().atMost(Duration.ofMinutes(1))
-                .untilAsserted(() -> assertThat(admin.describeAcls(AclBindingFilter.ANY).values().get()).containsAll(bindings));
+                .untilAsserted(() -> assertThat(admin.describeAcls(AclBindingFilter.ANY)
+                                .values()
+                                .get())
+                        .containsAll(bindings));
     }
 
     private static Stream<AclBinding> parseRow(String row) {
         String[] cells = row.replaceAll("(?<=[a-z])(?=[A-Z])", "_").split("`? \\| ?`?");
-        ResourcePattern resource = new ResourcePattern(ResourceType.fromString(cells[0]), cells[1], PatternType.valueOf(cells[2].toUpperCase(Locale.ROOT)));
+        ResourcePattern resource = new ResourcePattern(
+                ResourceType.fromString(cells[0]), cells[1], PatternType.valueOf(cells[2].toUpperCase(Locale.ROOT)));
         return Stream.of(cells[3].split(", "))
-                .map(operation -> new AccessControlEntry("User:" + JaasUtils.KAFKA_PLAIN_USER1, "*", AclOperation.fromString(operation), AclPermissionType.ALLOW))
+                .map(operation -> new AccessControlEntry(
+                        "User:" + JaasUtils.KAFKA_PLAIN_USER1,
+                        "*",
+                        AclOperation.fromString(operation),
+                        AclPermissionType.ALLOW))
                 .map(entry -> new AclBinding(resource, entry));
     }
 }

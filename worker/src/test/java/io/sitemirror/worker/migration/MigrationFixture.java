@@ -1,8 +1,5 @@
 package io.sitemirror.worker.migration;
 
-import java.util.Locale;
-import org.apache.kafka.common.test.JaasUtils;
-import org.apache.kafka.common.security.auth.SecurityProtocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.cli.Main;
@@ -19,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.common.test.JaasUtils;
 import org.apache.kafka.connect.mirror.MirrorMaker;
 
 /** Two one-broker sites with SASL and an authorizer, and MirrorMaker 2 and the workers as processes. The only flow is from north to east. */
@@ -27,8 +26,10 @@ final class MigrationFixture implements AutoCloseable {
     private static final String CONFIG_FILE = "sitemirror.yaml";
     private static final String MIRROR_MAKER_CLIENT_JAR = "target/mirror-maker/kafka-clients.jar";
 
-    final EmbeddedKafka north = new EmbeddedKafka(1, Map.of("auto.create.topics.enable", "false"), SecurityProtocol.SASL_PLAINTEXT);
-    final EmbeddedKafka east = new EmbeddedKafka(1, Map.of("auto.create.topics.enable", "false"), SecurityProtocol.SASL_PLAINTEXT);
+    final EmbeddedKafka north =
+            new EmbeddedKafka(1, Map.of("auto.create.topics.enable", "false"), SecurityProtocol.SASL_PLAINTEXT);
+    final EmbeddedKafka east =
+            new EmbeddedKafka(1, Map.of("auto.create.topics.enable", "false"), SecurityProtocol.SASL_PLAINTEXT);
 
     private final Map<String, Process> processes = new HashMap<>();
     private final Path directory;
@@ -67,7 +68,9 @@ final class MigrationFixture implements AutoCloseable {
                 east.offset.flush.timeout.ms = 60000
                 task.shutdown.graceful.timeout.ms = 60000
                 """.formatted(
-                        north.getCluster().bootstrapServers(), east.getCluster().bootstrapServers(), east.getClientProperties().get("sasl.jaas.config")));
+                        north.getCluster().bootstrapServers(),
+                        east.getCluster().bootstrapServers(),
+                        east.getClientProperties().get("sasl.jaas.config")));
         startProcess(MIRROR_MAKER, MirrorMaker.class, propertiesFile.toString());
     }
 
@@ -134,12 +137,15 @@ final class MigrationFixture implements AutoCloseable {
         command.addAll(List.of(arguments));
         ProcessBuilder builder = new ProcessBuilder(command);
         for (String variable : List.of("NORTH_SASL_JAAS_CONFIG", "EAST_SASL_JAAS_CONFIG")) {
-            builder.environment().put(variable, EmbeddedKafka.createJaasConfig(JaasUtils.KAFKA_PLAIN_USER1, JaasUtils.KAFKA_PLAIN_USER1_PASSWORD));
+            builder.environment()
+                    .put(
+                            variable,
+                            EmbeddedKafka.createJaasConfig(
+                                    JaasUtils.KAFKA_PLAIN_USER1, JaasUtils.KAFKA_PLAIN_USER1_PASSWORD));
         }
         processes.put(
                 name,
-                builder
-                        .redirectErrorStream(true)
+                builder.redirectErrorStream(true)
                         .redirectOutput(directory.resolve(name + ".log").toFile())
                         .start());
     }

@@ -68,7 +68,9 @@ class MigrationIT {
             sites.convertConfig();
             DocumentedAcls.grantAcls(north, "security.md", "*", "east");
             DocumentedAcls.grantAcls(east, "security.md", "audit", "north");
-            assertThat(sites.checkEast()).containsOnlyOnce("principal lacks").contains("lacks READ on topic mm2-offsets.north.internal");
+            assertThat(sites.checkEast())
+                    .containsOnlyOnce("principal lacks")
+                    .contains("lacks READ on topic mm2-offsets.north.internal");
             DocumentedAcls.grantAcls(east, "migration.md", "audit", "north");
             sites.startWorkers();
             waitUntil(() -> assertThat(sites.readLog("east")).contains("MirrorMaker 2 is still running"));

@@ -1,10 +1,10 @@
 package io.sitemirror.worker.testing;
 
-import org.apache.kafka.common.security.plain.PlainLoginModule;
-import org.apache.kafka.common.test.JaasUtils;
-import org.apache.kafka.common.security.auth.SecurityProtocol;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
+import org.apache.kafka.common.test.JaasUtils;
 import org.apache.kafka.common.test.KafkaClusterTestKit;
 import org.apache.kafka.common.test.TestKitNodes;
 
@@ -24,7 +24,8 @@ public final class EmbeddedKafka implements AutoCloseable {
     public EmbeddedKafka(int brokerCount, Map<String, String> brokerProperties, SecurityProtocol protocol) {
         this.protocol = protocol;
         TestKitNodes nodes = new TestKitNodes.Builder()
-.setBrokerSecurityProtocol(protocol).setControllerSecurityProtocol(protocol)
+                .setBrokerSecurityProtocol(protocol)
+                .setControllerSecurityProtocol(protocol)
                 .setNumControllerNodes(1)
                 .setNumBrokerNodes(brokerCount)
                 .build();
@@ -62,12 +63,22 @@ public final class EmbeddedKafka implements AutoCloseable {
     }
 
     public Map<String, Object> getClientProperties() {
-        return protocol == SecurityProtocol.PLAINTEXT ? Map.of("bootstrap.servers", cluster.bootstrapServers())
-: Map.of("bootstrap.servers", cluster.bootstrapServers(), "security.protocol", protocol.name, "sasl.mechanism", "PLAIN", "sasl.jaas.config", createJaasConfig(JaasUtils.KAFKA_PLAIN_ADMIN, JaasUtils.KAFKA_PLAIN_ADMIN_PASSWORD));
+        return protocol == SecurityProtocol.PLAINTEXT
+                ? Map.of("bootstrap.servers", cluster.bootstrapServers())
+                : Map.of(
+                        "bootstrap.servers",
+                        cluster.bootstrapServers(),
+                        "security.protocol",
+                        protocol.name,
+                        "sasl.mechanism",
+                        "PLAIN",
+                        "sasl.jaas.config",
+                        createJaasConfig(JaasUtils.KAFKA_PLAIN_ADMIN, JaasUtils.KAFKA_PLAIN_ADMIN_PASSWORD));
     }
 
     public static String createJaasConfig(String user, String password) {
-        return "%s required username=\"%s\" password=\"%s\";".formatted(PlainLoginModule.class.getName(), user, password);
+        return "%s required username=\"%s\" password=\"%s\";"
+                .formatted(PlainLoginModule.class.getName(), user, password);
     }
 
     public Admin createAdmin() {
