@@ -50,6 +50,11 @@ final class CopyTranslator extends PartitionTranslator {
 
     void setStoredMap(OffsetMap map) {
         boolean continues = map.continuesMap(storedMap);
+        if (!continues && storedMap.getLastRange() != null && !map.getVersion().hasSameOwner(storedMap.getVersion())) {
+            // The header searches hold ranges of the previous owner's map.
+            log.discardLookups();
+            discardDerivedState();
+        }
         storedMap = map;
         if (log.getLeaderEpoch() >= 0 && map.progress().localLeaderEpoch() == log.getLeaderEpoch()) {
             headers.retainRanges(map);

@@ -83,8 +83,14 @@ final class LocalLog {
             }
             return false;
         }
-        reader.cancelOperations();
         leaderEpoch = currentEpoch;
+        discardLookups();
+        return true;
+    }
+
+    /** Cancels the reader's operations, and looks up everything again. */
+    void discardLookups() {
+        reader.cancelOperations();
         epochEnds.clear();
         awaitedOffsets.clear();
         startOffset = PENDING;
@@ -92,7 +98,6 @@ final class LocalLog {
         startLookupPending = false;
         endLookupPending = false;
         refreshStartOffset();
-        return true;
     }
 
     /** Returns whether the metadata is recent enough to judge {@code epoch}, and requests an update if it is not. */

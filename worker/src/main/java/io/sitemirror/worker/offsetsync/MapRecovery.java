@@ -130,12 +130,15 @@ final class MapRecovery implements Cancellable {
     /** One attempt to extend the valid part of a map to {@code endOffset}. */
     private final class Replay {
         private final OffsetMap storedMap;
+        private final OffsetMap validMap;
         private final OffsetMapBuilder builder;
         private final long endOffset;
         private boolean tailFound;
+        private long repeatedOffset = -1;
 
         Replay(OffsetMap storedMap, OffsetMap validMap, long endOffset) {
             this.storedMap = storedMap;
+            this.validMap = validMap;
             this.builder = new OffsetMapBuilder(validMap, leaderEpoch);
             this.endOffset = endOffset;
         }
@@ -144,10 +147,19 @@ final class MapRecovery implements Cancellable {
             scanHeaders(
                     startOffset,
                     (copyOffset, header) -> {
+                        if (builder.getCopyEndOffset() == validMap.progress().copyEndOffset()) {
+                            repeatedOffset = validMap.findRepeatedOffset(header);
+                        }
                         builder.replayRecord(copyOffset, header);
-                        return true;
+                        return repeatedOffset < 0;
                     },
                     nextOffset -> {
+                        if (repeatedOffset >= 0) {
+                            // An owner whose map is lost copied records again that the log no longer had.
+                            reader.lookUpLogStart(logStartOffset ->
+                                    replayHeaders(storedMap, logStartOffset, repeatedOffset, endOffset));
+                            return;
+                        }
                         builder.advanceCopyEnd(endOffset, leaderEpoch);
                         builder.restoreTrailingProgress(storedMap);
                         if (prefix != null && builder.getOriginEnd() == null) {

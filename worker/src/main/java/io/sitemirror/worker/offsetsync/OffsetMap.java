@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import java.util.ArrayList;
@@ -76,6 +77,24 @@ record OffsetMap(List<Segment> segments, SyncProgress progress) {
                 segments.get(segments.size() - 1).start().topicId(),
                 last.originLeaderEpoch(),
                 last.getOriginEndOffset());
+    }
+
+    /**
+     * Returns a copy offset from which on the last segment already has the record of {@code header}, or -1 if the
+     * record is new.
+     */
+    long findRepeatedOffset(OriginHeader header) {
+        OriginPosition end = getPositionAfterLastRecord();
+        if (end == null || !header.isBefore(end)) {
+            return -1;
+        }
+        long offset = segments.get(segments.size() - 1).copyOffset();
+        for (OffsetRange range : progress.ranges()) {
+            if (range.copyOffset() >= offset && range.originOffset() < header.offset()) {
+                offset = range.copyOffset() + Math.min(range.recordCount(), header.offset() - range.originOffset());
+            }
+        }
+        return offset;
     }
 
     /** Returns this map with {@code update} applied, or this map if it is outdated or belongs to another snapshot. */

@@ -14,11 +14,19 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TranslationSimulationTest {
     @Test
     void translationsAreExactUnderFaults() {
         Seeds.runAll(seed -> new TranslationSimulation(seed).run());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {23622, 55795, 71048, 89421, 90803})
+    void translationsAreExactAfterRemovedRecordsWereCopiedAgain(long seed) {
+        new TranslationSimulation(seed).run();
     }
 
     @Test
