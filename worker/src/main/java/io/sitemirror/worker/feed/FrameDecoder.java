@@ -1,5 +1,6 @@
 package io.sitemirror.worker.feed;
 
+import java.util.Arrays;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
@@ -31,13 +32,16 @@ final class FrameDecoder implements AutoCloseable {
                 "decoded frame size",
                 frame.readUnsignedMedium(),
                 Math.min(FeedProtocol.MAX_FRAME_SIZE, FeedProtocol.MAX_PAYLOAD_SIZE - payload.writerIndex()));
+        boolean split = (encodingAndFlags & FeedProtocol.FLAG_SPLIT) != 0;
         switch (encodingAndFlags & ~FeedProtocol.FLAG_MORE_FRAMES) {
-            case FeedProtocol.ENCODING_RAW -> appendToPayload(frame, size);
-            case FeedProtocol.ENCODING_ZSTD_START -> {
-                startStream(frame);
-                decompressFrame(frame, size);
+            case FeedProtocol.ENCODING_RAW -> {
+                checkDecodedSize(frame.readableBytes(), size);
+                payload.writeBytes(frame);
             }
-            case FeedProtocol.ENCODING_ZSTD_CONTINUE -> decompressFrame(frame, size);
+            case FeedProtocol.ENCODING_ZSTD_START, FeedProtocol.ENCODING_ZSTD_START | FeedProtocol.FLAG_SPLIT ->
+                decompressFrame(frame, size, split, true);
+            case FeedProtocol.ENCODING_ZSTD_CONTINUE, FeedProtocol.ENCODING_ZSTD_CONTINUE | FeedProtocol.FLAG_SPLIT ->
+                decompressFrame(frame, size, split, false);
             default -> throw new ProtocolException("Unknown frame encoding " + encodingAndFlags);
         }
         if ((encodingAndFlags & FeedProtocol.FLAG_MORE_FRAMES) != 0) {
@@ -67,40 +71,72 @@ final class FrameDecoder implements AutoCloseable {
         streamStarted = true;
     }
 
-    private void decompressFrame(ByteBuf frame, int size) throws IOException {
-        if (!streamStarted) {
+    private void decompressFrame(ByteBuf frame, int size, boolean split, boolean newStream) throws IOException {
+        int[] partSizes = split ? readPartSizes(frame, size) : new int[] {size};
+        if (newStream) {
+            startStream(frame);
+        } else if (!streamStarted) {
             throw new ProtocolException("A frame continues a zstd stream that has not started");
         }
-        ByteBuf directFrame = frame.isDirect() && frame.nioBufferCount() == 1
-                ? frame.retain()
-                : ByteBufAllocator.DEFAULT
-                        .directBuffer(frame.readableBytes() + 1)
-                        .writeBytes(frame);
+        ByteBuffer parts = decompressBytes(frame, split ? Arrays.stream(partSizes).sum() : size);
+        if (split) {
+            payload.writeBytes(joinParts(parts, partSizes), 0, size);
+        } else {
+            payload.writeBytes(parts);
+        }
+    }
+
+    private static int[] readPartSizes(ByteBuf frame, int size) throws ProtocolException {
+        int[] partSizes = new int[SplitFrame.PART_COUNT];
+        if (!frame.isReadable((partSizes.length - 1) * Integer.BYTES)) {
+            throw new ProtocolException("A split frame ends inside its part sizes");
+        }
+        partSizes[SplitFrame.SKELETON] = size;
+        int remainingSize = size;
+        for (int partIndex = 1; partIndex < partSizes.length; partIndex++) {
+            partSizes[partIndex] = (int) PayloadReader.checkRange("part size", frame.readInt(), remainingSize);
+            remainingSize -= partSizes[partIndex];
+        }
+        return partSizes;
+    }
+
+    private static byte[] joinParts(ByteBuffer parts, int[] partSizes) throws ProtocolException {
+        SplitFrame split = SplitFrame.getForThread();
+        for (int partIndex = 0; partIndex < partSizes.length; partIndex++) {
+            parts.get(split.getPart(partIndex), 0, partSizes[partIndex]);
+        }
+        int[] usedSizes = split.joinText(partSizes[SplitFrame.SKELETON]);
+        if (!Arrays.equals(usedSizes, partSizes)) {
+            throw new ProtocolException("A frame's skeleton needs parts of " + Arrays.toString(usedSizes)
+                    + " bytes, but they have " + Arrays.toString(partSizes));
+        }
+        return split.getText();
+    }
+
+    /** Returns a buffer that is valid until this thread's next call. */
+    private ByteBuffer decompressBytes(ByteBuf frame, int size) throws IOException {
+        PayloadReader.checkRange("compressed frame size", frame.readableBytes(), ZstdBuffers.CAPACITY);
+        ByteBuffer input = ZstdBuffers.getForThread().compressed().clear().limit(frame.readableBytes());
+        frame.readBytes(input);
         // The additional byte detects output beyond the declared size.
-        ByteBuf decoded = ByteBufAllocator.DEFAULT.directBuffer(size + 1);
+        ByteBuffer output = ZstdBuffers.getForThread().uncompressed().clear().limit(size + 1);
         try {
-            ByteBuffer input = directFrame.nioBuffer();
-            ByteBuffer output = decoded.nioBuffer(0, size + 1);
-            if (!input.hasRemaining()
+            if (!input.flip().hasRemaining()
                     || context.decompressDirectByteBufferStream(output, input)
                     || input.hasRemaining()) {
                 throw new ProtocolException(
                         "A frame is empty, ends the zstd stream or exceeds its decoded size " + size);
             }
-            appendToPayload(decoded.writerIndex(size + 1 - output.remaining()), size);
         } catch (ZstdException e) {
             throw new IOException("A frame has invalid zstd data: " + e.getMessage(), e);
-        } finally {
-            directFrame.release();
-            decoded.release();
         }
+        checkDecodedSize(output.position(), size);
+        return output.flip();
     }
 
-    private void appendToPayload(ByteBuf decoded, int expectedSize) throws ProtocolException {
-        if (decoded.readableBytes() != expectedSize) {
-            throw new ProtocolException(
-                    "A frame decodes to " + decoded.readableBytes() + " bytes, expected " + expectedSize);
+    private static void checkDecodedSize(int size, int expectedSize) throws ProtocolException {
+        if (size != expectedSize) {
+            throw new ProtocolException("A frame decodes to " + size + " bytes, expected " + expectedSize);
         }
-        payload.writeBytes(decoded);
     }
 }

@@ -1,5 +1,8 @@
 package io.sitemirror.worker.feed;
 
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -9,50 +12,55 @@ import java.nio.ByteBuffer;
 
 /** Cuts the payloads of one connection into frames, which share a zstd stream. */
 public final class FrameEncoder implements AutoCloseable {
-    /** How much CPU a frame is worth; journal/frame-format.md has the measurements. */
-    public enum Compression {
-        NONE,
-        FAST,
-        STRONG
-    }
-
     private static final int HEADER_SIZE = 4;
 
     /** A stream ends before it exceeds its window, because zstd's match finder is slower once its buffer has wrapped. */
     private static final int WINDOW_LOG = 21;
 
     private final ZstdCompressCtx context = new ZstdCompressCtx();
-    private Compression streamCompression = Compression.NONE;
-    private int streamSize;
+    private @Nullable FieldTemplates templates;
+    private boolean strongStream;
+    private int remainingStreamSize;
 
     /**
      * Reads the next frame's bytes from {@code payload} and returns the frame.
      *
-     * @param compression a change between {@code FAST} and {@code STRONG} starts a new zstd stream
+     * @param compression a change of the zstd level starts a new zstd stream
      */
     public ByteBuf encodeFrame(ByteBuf payload, Compression compression) {
         int size = Math.min(payload.readableBytes(), FeedProtocol.MAX_FRAME_SIZE);
         int flags = size < payload.readableBytes() ? FeedProtocol.FLAG_MORE_FRAMES : 0;
-        ByteBuf rawFrame =
-                allocateFrame(flags | FeedProtocol.ENCODING_RAW, size, size).writeBytes(payload, size);
         if (compression == Compression.NONE) {
-            return rawFrame;
+            return allocateFrame(flags | FeedProtocol.ENCODING_RAW, size, size).writeBytes(payload, size);
         }
-        int encoding = FeedProtocol.ENCODING_ZSTD_CONTINUE;
-        if (compression != streamCompression || streamSize + size > 1 << WINDOW_LOG) {
-            startStream(compression);
-            encoding = FeedProtocol.ENCODING_ZSTD_START;
+        boolean newStream = compression.isStrong() != strongStream || 2 * size >= remainingStreamSize;
+        if (newStream) {
+            startStream(compression.isStrong());
         }
-        streamSize += size;
-        ByteBuf frame = allocateFrame(flags | encoding, size, (int) Zstd.compressBound(size));
-        ByteBuffer output = frame.nioBuffer(HEADER_SIZE, frame.writableBytes());
-        int outputStart = output.position();
-        if (!context.compressDirectByteBufferStream(
-                output, rawFrame.nioBuffer(HEADER_SIZE, size), EndDirective.FLUSH)) {
-            throw new IllegalStateException("zstd output exceeds its bound for " + size + " bytes");
+        flags |= newStream ? FeedProtocol.ENCODING_ZSTD_START : FeedProtocol.ENCODING_ZSTD_CONTINUE;
+        flags |= compression.isSplit() ? FeedProtocol.FLAG_SPLIT : 0;
+        ByteBuffer output = ZstdBuffers.getForThread().compressed().clear();
+        ByteBuffer input = ZstdBuffers.getForThread().uncompressed().clear();
+        if (compression.isSplit()) {
+            compressParts(payload, size, input, output);
+        } else {
+            payload.readBytes(input.limit(size));
+            compressBlock(input.flip(), output);
         }
-        rawFrame.release();
-        return frame.writerIndex(HEADER_SIZE + output.position() - outputStart);
+        return allocateFrame(flags, size, output.position()).writeBytes(output.flip());
+    }
+
+    /** Returns the size that the next frame of {@code payload} has at the start of a stream, with each compression. */
+    public Map<Compression, Integer> measureFrameSizes(ByteBuf payload) {
+        Map<Compression, Integer> sizes = new EnumMap<>(Compression.class);
+        for (Compression compression : Compression.values()) {
+            ByteBuf frame = encodeFrame(payload.duplicate(), compression);
+            sizes.put(compression, frame.readableBytes());
+            frame.release();
+            // The decoder never sees this frame, so the next one must not continue its stream.
+            remainingStreamSize = 0;
+        }
+        return sizes;
     }
 
     @Override
@@ -60,16 +68,39 @@ public final class FrameEncoder implements AutoCloseable {
         context.close();
     }
 
-    private void startStream(Compression compression) {
-        streamCompression = compression;
-        streamSize = 0;
+    private void compressParts(ByteBuf payload, int size, ByteBuffer input, ByteBuffer output) {
+        if (templates == null) {
+            templates = new FieldTemplates();
+        }
+        SplitFrame split = SplitFrame.getForThread();
+        payload.readBytes(split.getText(), 0, size);
+        templates.writeSkeleton(split.getText(), size, split.getPart(SplitFrame.SKELETON));
+        int[] partSizes = split.splitText(size);
+        for (int partIndex = 1; partIndex < SplitFrame.PART_COUNT; partIndex++) {
+            output.putInt(partSizes[partIndex]);
+        }
+        for (int partIndex = 0; partIndex < SplitFrame.PART_COUNT; partIndex++) {
+            compressBlock(input.clear().put(split.getPart(partIndex), 0, partSizes[partIndex]).flip(), output);
+        }
+    }
+
+    private void compressBlock(ByteBuffer input, ByteBuffer output) {
+        remainingStreamSize -= input.remaining();
+        if (!context.compressDirectByteBufferStream(output, input, EndDirective.FLUSH)) {
+            throw new IllegalStateException("zstd output exceeds its bound for " + input.limit() + " bytes");
+        }
+    }
+
+    private void startStream(boolean strong) {
+        strongStream = strong;
+        remainingStreamSize = 1 << WINDOW_LOG;
         context.reset();
         context.setWindowLog(WINDOW_LOG);
-        if (compression == Compression.FAST) {
-            context.setLevel(1);
-        } else {
+        if (strong) {
             // With their default minimum match of 5, levels 2 to 9 can compress JSON events worse than level 1.
             context.setLevel(8).setMinMatch(7).setHashLog(16).setSearchLog(3);
+        } else {
+            context.setLevel(1);
         }
     }
 

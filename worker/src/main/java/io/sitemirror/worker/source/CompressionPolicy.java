@@ -1,6 +1,7 @@
 package io.sitemirror.worker.source;
 
-import io.sitemirror.worker.feed.FrameEncoder.Compression;
+import java.util.EnumMap;
+import io.sitemirror.worker.feed.Compression;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,24 +11,28 @@ import java.util.Map;
 /**
  * Selects the compression of each payload of one connection; journal/frame-format.md has the measurements.
  *
- * <p>Time in which the sender waits for the link is spare, and the same amount may be spent on strong compression. The
- * sender thus never becomes the limit. The topics of a payload that did not shrink may send a multiple of its size
- * uncompressed before they are sampled again.
+ * <p>Time in which the sender waits for the link is spare, and {@value #ENCODING_TIME_PER_BLOCKED_TIME} times that much may be spent on a compression that
+ * samples have shown to be smaller. The sender thus never becomes the limit. The topics of a payload that did not shrink
+ * may send a multiple of its size uncompressed before they are compressed again.
  */
 final class CompressionPolicy {
-    /** Strong compression starts with this much spare time and ends with none, because each change resets zstd. */
-    private static final long MAX_SPARE_NANOS = Duration.ofMillis(100).toNanos();
+    /** Other compressions than {@code FAST} start with this much spare time and end with none. */
+    private static final long MAX_SPARE_NANOS = Duration.ofMillis(300).toNanos();
 
-    /** Strong compression takes five times the CPU, and is suspended after a sample that it shrank by less than this. */
-    private static final double MIN_STRONG_GAIN = 0.06;
+    private static final int ENCODING_TIME_PER_BLOCKED_TIME = 4;
 
-    private static final long STRONG_SAMPLE_BYTES = 4 << 20;
-    private static final long STRONG_SUSPENSION_BYTES = 32 * STRONG_SAMPLE_BYTES;
+    /** A compression replaces one that takes less CPU only if its samples are smaller by this fraction. */
+    private static final double MIN_GAIN = 0.06;
 
-    /** Smaller payloads compress worse at any level, so they are not compared. */
+    /** A sample takes as long as 1.5 MiB of {@code FAST} compression. Its interval doubles up to the maximum. */
+    private static final long MIN_SAMPLE_INTERVAL_BYTES = 1 << 20;
+
+    private static final long MAX_SAMPLE_INTERVAL_BYTES = 32 << 20;
+    private static final double PREVIOUS_SAMPLES_WEIGHT = 0.75;
+
+    /** Smaller payloads understate the gain that a stream's history brings, so they are not sampled. */
     private static final int MIN_COMPARABLE_SIZE = 64 << 10;
 
-    private static final int SMOOTHING_SAMPLE_COUNT = 16;
     private static final double INCOMPRESSIBLE_SIZE_RATIO = 0.98;
     private static final double RAW_PAYLOAD_FRACTION = 0.9;
     private static final double LINK_LIMITED_RAW_PAYLOAD_FRACTION = 0.99;
@@ -47,14 +52,14 @@ final class CompressionPolicy {
     private Compression payloadCompression = Compression.FAST;
     private boolean linkLimited;
     private long spareNanos;
-    private double fastSizeRatio = Double.NaN;
-    private long strongPayloadBytes;
-    private long strongEncodedBytes;
-    private long strongSuspendedBytes;
+    private final Map<Compression, Double> sampleSizes = new EnumMap<>(Compression.class);
+    private Compression smallestCompression = Compression.FAST;
+    private long sampleIntervalBytes;
+    private long unsampledBytes;
 
     /** Records that the sender had output that the link did not accept. */
     void addBlockedTime(long nanos) {
-        spareNanos = Math.min(spareNanos + nanos, MAX_SPARE_NANOS);
+        spareNanos = Math.min(spareNanos + ENCODING_TIME_PER_BLOCKED_TIME * nanos, MAX_SPARE_NANOS);
         linkLimited |= spareNanos == MAX_SPARE_NANOS;
     }
 
@@ -65,7 +70,7 @@ final class CompressionPolicy {
 
     /** Evaluates the previous payload, whose frames have all been encoded. */
     void beginPayload() {
-        compareLevels();
+        unsampledBytes += payloadBytes;
         for (TopicState topic : payloadTopics) {
             if (payloadCompression == Compression.NONE) {
                 topic.rawAllowanceBytes -= topic.payloadBytes;
@@ -104,7 +109,7 @@ final class CompressionPolicy {
         } else if (incompressibleBytes > RAW_PAYLOAD_FRACTION * payloadBytes) {
             payloadCompression = Compression.FAST;
         } else {
-            payloadCompression = linkLimited && strongSuspendedBytes == 0 ? Compression.STRONG : Compression.FAST;
+            payloadCompression = linkLimited ? smallestCompression : Compression.FAST;
         }
     }
 
@@ -116,28 +121,29 @@ final class CompressionPolicy {
         encodedBytes += size;
     }
 
-    private void compareLevels() {
-        strongSuspendedBytes = Math.max(0, strongSuspendedBytes - payloadBytes);
-        if (payloadBytes < MIN_COMPARABLE_SIZE) {
-            return;
-        }
-        if (payloadCompression == Compression.FAST) {
-            double ratio = (double) encodedBytes / payloadBytes;
-            fastSizeRatio = Double.isNaN(fastSizeRatio)
-                    ? ratio
-                    : fastSizeRatio + (ratio - fastSizeRatio) / SMOOTHING_SAMPLE_COUNT;
-        } else if (payloadCompression == Compression.STRONG) {
-            strongPayloadBytes += payloadBytes;
-            strongEncodedBytes += encodedBytes;
-        }
-        if (strongPayloadBytes >= STRONG_SAMPLE_BYTES) {
-            if (Double.isNaN(fastSizeRatio)) {
-                strongSuspendedBytes = STRONG_SAMPLE_BYTES;
-            } else if (strongEncodedBytes > (1 - MIN_STRONG_GAIN) * fastSizeRatio * strongPayloadBytes) {
-                strongSuspendedBytes = STRONG_SUSPENSION_BYTES;
+    /** Returns whether the current payload is to be measured for {@link #addSample}. */
+    boolean isSampleDue() {
+        return linkLimited
+                && payloadCompression != Compression.NONE
+                && payloadBytes >= MIN_COMPARABLE_SIZE
+                && encodedBytes == 0
+                && unsampledBytes >= sampleIntervalBytes;
+    }
+
+    /** Selects the compression for a limited link, given the size of one frame with each compression. */
+    void addSample(Map<Compression, Integer> frameSizes) {
+        unsampledBytes = 0;
+        sampleIntervalBytes =
+                Math.min(Math.max(MIN_SAMPLE_INTERVAL_BYTES, 2 * sampleIntervalBytes), MAX_SAMPLE_INTERVAL_BYTES);
+        frameSizes.forEach((compression, size) -> sampleSizes.merge(
+                compression, (double) size, (previous, current) -> PREVIOUS_SAMPLES_WEIGHT * previous + current));
+        sampleSizes.remove(Compression.NONE);
+        double smallestSize = Double.POSITIVE_INFINITY;
+        for (Map.Entry<Compression, Double> entry : sampleSizes.entrySet()) {
+            if (entry.getValue() < (1 - MIN_GAIN) * smallestSize) {
+                smallestCompression = entry.getKey();
+                smallestSize = entry.getValue();
             }
-            strongPayloadBytes = 0;
-            strongEncodedBytes = 0;
         }
     }
 }

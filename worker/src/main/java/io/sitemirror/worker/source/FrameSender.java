@@ -1,5 +1,6 @@
 package io.sitemirror.worker.source;
 
+import java.util.concurrent.Executor;
 import io.netty.buffer.ByteBuf;
 import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.feed.FrameEncoder;
@@ -19,11 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class FrameSender {
     private static final int FULL_PAYLOAD_SIZE = 256 << 10;
 
-    /** After this time or frame count the sender yields, so that a backlog does not delay other connections. */
-    private static final Duration TIME_SLICE = Duration.ofMillis(1);
-
-    private static final int MAX_FRAMES_PER_SLICE = 16;
-
     /** Each partly sent batch holds a decompressor, whose window can have several MiB outside the heap. */
     static final int MAX_OPEN_BATCH_COUNT = 8;
 
@@ -32,6 +28,7 @@ final class FrameSender {
     private final PayloadWriter writer = new PayloadWriter();
     private final FrameEncoder encoder = new FrameEncoder();
     private final Scheduler scheduler;
+    private final Executor compressionExecutor;
     private final Connection connection;
     private final Supplier<FeedEvent> heartbeatFactory;
     private final CompressionPolicy compression = new CompressionPolicy();
@@ -39,14 +36,19 @@ final class FrameSender {
     private @Nullable Cancellable sendTimer;
     private boolean heartbeatDue;
     private boolean linkBlocked;
-    private long sliceEndNanos;
+    /** An {@link EncodingJob} has the encoder and the payload. */
+    private boolean encoding;
+
+    private boolean closed;
+    private long blockedNanos;
 
     private long windowBytes;
     private long sentCredit;
     private long releasedCredit;
 
-    FrameSender(Scheduler scheduler, Connection connection, Supplier<FeedEvent> heartbeatFactory) {
-        this.scheduler = scheduler;
+    FrameSender(SourceContext context, Connection connection, Supplier<FeedEvent> heartbeatFactory) {
+        scheduler = context.scheduler();
+        compressionExecutor = context.compressionExecutor();
         this.connection = connection;
         this.heartbeatFactory = heartbeatFactory;
     }
@@ -90,9 +92,9 @@ final class FrameSender {
     }
 
     void scheduleSend() {
-        if (sendTimer == null && hasOutput()) {
-            // A timer, unlike a task, lets the event loop poll its broker connections between two slices.
-            sendTimer = scheduler.schedule(Duration.ZERO, this::sendFrames);
+        if (sendTimer == null && !encoding && hasOutput()) {
+            // A timer, unlike a task, lets the event loop poll its broker connections between two jobs.
+            sendTimer = scheduler.schedule(Duration.ZERO, this::startJob);
         }
     }
 
@@ -100,7 +102,10 @@ final class FrameSender {
         if (sendTimer != null) {
             sendTimer.cancel();
         }
-        encoder.close();
+        closed = true;
+        if (!encoding) {
+            encoder.close();
+        }
     }
 
     private boolean hasOutput() {
@@ -111,31 +116,56 @@ final class FrameSender {
         return !readyStreams.isEmpty() && getAvailableCredit() > 0;
     }
 
-    private void sendFrames() {
+    private void startJob() {
+        sendTimer = null;
         long startNanos = scheduler.getNanoTime();
-        long deadlineNanos = startNanos + TIME_SLICE.toNanos();
         if (linkBlocked) {
-            compression.addBlockedTime(startNanos - sliceEndNanos);
+            compression.addBlockedTime(startNanos - blockedNanos);
         }
-        long nowNanos = startNanos;
-        for (int frameCount = 0;
-                frameCount < MAX_FRAMES_PER_SLICE && nowNanos < deadlineNanos && hasOutput() && connection.isWritable();
-                frameCount++) {
-            if (!writer.getPayload().isReadable()) {
-                writePayload();
-            }
-            ByteBuf frame = encoder.encodeFrame(writer.getPayload(), compression.getPayloadCompression());
+        if (!hasOutput() || !connection.isWritable()) {
+            continueSending();
+            return;
+        }
+        encoding = true;
+        if (!writer.getPayload().isReadable()) {
+            writePayload();
+        }
+        EncodingJob job = new EncodingJob(
+                encoder, writer.getPayload(), compression.getPayloadCompression(), compression.isSampleDue());
+        if (job.isExpensive()) {
+            compressionExecutor.execute(() -> {
+                EncodingJob.Result result = job.encodeFrames();
+                scheduler.execute(() -> completeJob(result, startNanos));
+            });
+        } else {
+            completeJob(job.encodeFrames(), startNanos);
+        }
+    }
+
+    private void completeJob(EncodingJob.Result result, long startNanos) {
+        if (closed) {
+            result.frames().forEach(ByteBuf::release);
+            encoder.close();
+            return;
+        }
+        encoding = false;
+        compression.addEncodingTime(scheduler.getNanoTime() - startNanos);
+        if (!result.sampleSizes().isEmpty()) {
+            compression.addSample(result.sampleSizes());
+        }
+        for (ByteBuf frame : result.frames()) {
             compression.addEncodedBytes(frame.readableBytes());
             backlog.addEncodedBytes(frame.readableBytes());
             connection.send(frame);
-            nowNanos = scheduler.getNanoTime();
         }
-        sendTimer = null;
-        sliceEndNanos = nowNanos;
-        compression.addEncodingTime(nowNanos - startNanos);
+        continueSending();
+    }
+
+    private void continueSending() {
         connection.reportBacklog(backlog.getEncodedBytes(writer.getPayload().readableBytes()));
         boolean writable = connection.isWritable();
         linkBlocked = !writable && hasOutput();
+        blockedNanos = scheduler.getNanoTime();
         if (writable) {
             scheduleSend();
         }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.source;
 
+import java.util.concurrent.Executor;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -10,11 +11,13 @@ import io.sitemirror.worker.topic.TopicCatalog;
 /**
  * The dependencies of a {@link SourceServer}.
  *
+ * @param compressionExecutor compresses backlogs, so that they use several cores and do not delay live records
  * @param reader confined to {@code scheduler}
  */
 public record SourceContext(
         String site,
         Scheduler scheduler,
+        Executor compressionExecutor,
         LogReader reader,
         ObservableValue<MirrorConfig> config,
         ObservableValue<TopicCatalog> catalog,

@@ -1,5 +1,8 @@
 package io.sitemirror.worker.source;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
@@ -17,13 +20,17 @@ public final class SourceService implements AutoCloseable {
     /** Trades copy lag for broker CPU and compression ratio; see journal/fetch-strategy.md. */
     private static final Duration FETCH_INTERVAL = Duration.ofMillis(10);
 
+    private static final int MAX_COMPRESSION_THREAD_COUNT = 4;
+
     private final KafkaEventLoop eventLoop;
+    private final ExecutorService compressionExecutor;
     private final SourceServer server;
     private final Cancellable catalogSubscription;
     private Set<String> exportedTopics = Set.of();
 
-    private SourceService(KafkaEventLoop eventLoop, SourceServer server, ObservableValue<TopicCatalog> catalog) {
+    private SourceService(KafkaEventLoop eventLoop, ExecutorService compressionExecutor, SourceServer server, ObservableValue<TopicCatalog> catalog) {
         this.eventLoop = eventLoop;
+        this.compressionExecutor = compressionExecutor;
         this.server = server;
         catalogSubscription = catalog.subscribe(eventLoop, this::removeObsoleteMetadata);
     }
@@ -36,11 +43,14 @@ public final class SourceService implements AutoCloseable {
             ObservableValue<TopicCatalog> catalog,
             ProblemRegistry problems) {
         KafkaEventLoop eventLoop = clients.startEventLoop("source");
+        ExecutorService compressionExecutor = Executors.newFixedThreadPool(
+                Math.min(MAX_COMPRESSION_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+                task -> DaemonThreads.createThread("compression", task));
         SourceContext context = new SourceContext(
-                site, eventLoop, new BrokerLogReader(eventLoop, FETCH_INTERVAL), config, catalog, problems);
+                site, eventLoop, compressionExecutor, new BrokerLogReader(eventLoop, FETCH_INTERVAL), config, catalog, problems);
         SourceServer server = SourceServer.start(context, transport);
         eventLoop.execute(() -> eventLoop.getBrokerClient().getOutageDetector().setListener(server::closeSessions));
-        return new SourceService(eventLoop, server, catalog);
+        return new SourceService(eventLoop, compressionExecutor, server, catalog);
     }
 
     @Override
@@ -48,6 +58,7 @@ public final class SourceService implements AutoCloseable {
         catalogSubscription.cancel();
         server.close();
         eventLoop.close();
+        compressionExecutor.shutdown();
     }
 
     private void removeObsoleteMetadata(TopicCatalog catalog) {

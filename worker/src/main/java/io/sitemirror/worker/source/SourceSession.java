@@ -38,7 +38,7 @@ final class SourceSession {
         this.context = context;
         targetSite = connection.getPeerSite();
         admission = new FetchAdmission(context.scheduler());
-        sender = new FrameSender(context.scheduler(), connection, this::createHeartbeat);
+        sender = new FrameSender(context, connection, this::createHeartbeat);
         heartbeatTimer = context.scheduler().scheduleRepeatedly(HEARTBEAT_INTERVAL, sender::requestHeartbeat);
     }
 

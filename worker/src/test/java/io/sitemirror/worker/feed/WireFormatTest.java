@@ -1,5 +1,7 @@
 package io.sitemirror.worker.feed;
 
+import java.util.Map;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +9,6 @@ import com.github.luben.zstd.Zstd;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.sitemirror.worker.feed.FrameEncoder.Compression;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.proto.FeedEvent;
@@ -51,6 +52,54 @@ class WireFormatTest {
             }
         }
         assertThat(refusedCount).isPositive();
+    }
+
+    @Property(tries = 100)
+    void joinsEverySplitText(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        byte[] characters = "/09:`afg@AZ[,{\n \u0080\u00b0\u00fb\u00fc\u00fd\u00fe\u00ff".getBytes(StandardCharsets.ISO_8859_1);
+        // Few distinct characters make shapes repeat.
+        int[] alphabet = random.ints(1 + random.nextInt(8), 0, characters.length).toArray();
+        try (FrameEncoder encoder = new FrameEncoder();
+                FrameDecoder decoder = new FrameDecoder()) {
+            for (int size : new int[] {FeedProtocol.MAX_FRAME_SIZE, 1, 1 + random.nextInt(20), 1 + random.nextInt(5000)}) {
+                byte[] text = new byte[size];
+                for (int index = 0; index < size; index++) {
+                    text[index] = characters[alphabet[random.nextInt(alphabet.length)]];
+                }
+                ByteBuf frame = encoder.encodeFrame(Unpooled.wrappedBuffer(text), Compression.FAST_SPLIT);
+
+                assertThat(decoder.decodeFrame(frame)).isEqualTo(ByteBuffer.wrap(text));
+                frame.release();
+            }
+        }
+    }
+
+    @Example
+    void splittingShrinksEventsWithUniqueIdentifiers() {
+        Random random = new Random(1);
+        ByteBuf payload = Unpooled.buffer();
+        while (payload.readableBytes() < FeedProtocol.MAX_FRAME_SIZE) {
+            ByteBufUtil.writeAscii(payload, "{\"order\":\"" + new UUID(random.nextLong(), random.nextLong())
+                    + "\",\"amount\":" + random.nextInt(100_000) + "}");
+        }
+        try (FrameEncoder encoder = new FrameEncoder()) {
+            Map<Compression, Integer> sizes = encoder.measureFrameSizes(payload);
+
+            assertThat(sizes.get(Compression.FAST_SPLIT)).isLessThan(sizes.get(Compression.FAST) * 9 / 10);
+        }
+    }
+
+    @Example
+    void refusesPartSizesThatDifferFromTheSkeleton() {
+        List<byte[]> frames = new ArrayList<>();
+        try (FrameEncoder encoder = new FrameEncoder()) {
+            appendFrames(encoder, Unpooled.copiedBuffer("1,2,3,", StandardCharsets.US_ASCII), Compression.FAST_SPLIT, frames);
+        }
+        // The two decimal digits become hexadecimal ones.
+        Unpooled.wrappedBuffer(frames.get(0)).setInt(4, 0).setInt(8, 2);
+
+        assertRefused(frames, "skeleton needs parts of [6, 2, 0, 0]");
     }
 
     @Example
@@ -159,10 +208,13 @@ class WireFormatTest {
                         FeedEvent.newBuilder().setStreamId(random.nextLong()).build();
                 writer.writeEvent(event);
                 entries.add(event);
+                if (random.nextInt(4) == 0) {
+                    encoder.measureFrameSizes(writer.getPayload());
+                }
                 appendFrames(
                         encoder,
                         writer.getPayload(),
-                        List.of(Compression.values()).get(random.nextInt(3)),
+                        List.of(Compression.values()).get(random.nextInt(Compression.values().length)),
                         frames);
             }
         }

@@ -1,8 +1,9 @@
 package io.sitemirror.worker.source;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.feed.FrameEncoder.Compression;
+import io.sitemirror.worker.feed.Compression;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,7 @@ class CompressionPolicyTest {
 
     @Test
     void spendsOnlyBlockedTimeOnStrongCompression() {
+        addSample(100, 100, 80);
         policy.addBlockedTime(ONE_SECOND_NANOS);
         assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.STRONG);
 
@@ -56,20 +58,45 @@ class CompressionPolicyTest {
     }
 
     @Test
-    void keepsStrongCompressionOnlyIfItGainsEnough() {
-        assertThat(countStrongPayloads(0.80)).isGreaterThan(9_500);
-        assertThat(countStrongPayloads(0.97)).isBetween(100, 500);
+    void selectsACostlierCompressionOnlyIfItGainsEnough() {
+        policy.addBlockedTime(ONE_SECOND_NANOS);
+
+        assertThat(selectAfterSamples(97, 95, 96)).isEqualTo(Compression.FAST);
+        assertThat(selectAfterSamples(75, 72, 97)).isEqualTo(Compression.FAST_SPLIT);
+        assertThat(selectAfterSamples(85, 76, 92)).isEqualTo(Compression.STRONG_SPLIT);
+        assertThat(selectAfterSamples(120, 80, 66)).isEqualTo(Compression.STRONG);
     }
 
-    private int countStrongPayloads(double strongSizeRatio) {
+    @Test
+    void samplesRarelyAndOnlyForALimitedLink() {
+        assertThat(countSamples()).isZero();
+
         policy.addBlockedTime(ONE_SECOND_NANOS);
-        int strongCount = 0;
+        assertThat(countSamples()).isBetween(20, 50);
+    }
+
+    private int countSamples() {
+        int sampleCount = 0;
         for (int index = 0; index < 10_000; index++) {
-            boolean strong = sendPayload(0, "orders") == Compression.STRONG;
-            policy.addEncodedBytes((int) (SIZE / 4.0 * (strong ? strongSizeRatio : 1)));
-            strongCount += strong ? 1 : 0;
+            sendPayload(0, "orders");
+            if (policy.isSampleDue()) {
+                addSample(100, 100, 100);
+                sampleCount++;
+            }
         }
-        return strongCount;
+        return sampleCount;
+    }
+
+    private Compression selectAfterSamples(int splitSize, int strongSplitSize, int strongSize) {
+        for (int sampleCount = 0; sampleCount < 20; sampleCount++) {
+            addSample(splitSize, strongSplitSize, strongSize);
+        }
+        return sendPayload(SIZE / 4, "orders");
+    }
+
+    private void addSample(int splitSize, int strongSplitSize, int strongSize) {
+        policy.addSample(Map.of(Compression.NONE, 400, Compression.FAST, 100, Compression.FAST_SPLIT, splitSize,
+                Compression.STRONG_SPLIT, strongSplitSize, Compression.STRONG, strongSize));
     }
 
     private Compression sendPayload(int encodedSize, String... topics) {

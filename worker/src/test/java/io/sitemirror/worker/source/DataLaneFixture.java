@@ -43,6 +43,7 @@ import org.apache.kafka.common.header.Header;
 /** Two source workers at north and one feed at harbor, 90 ms apart, in virtual time. */
 final class DataLaneFixture implements AutoCloseable {
     static final HostPort TARGET_ADDRESS = new HostPort("target", 7400);
+    private static final Duration COMPRESSION_TIME = Duration.ofMillis(1);
     private static final MirrorConfig CONFIG =
             TestConfigs.createThreeSites("topics: {rules: [{pattern: billing, priority: 5}]}");
 
@@ -141,7 +142,7 @@ final class DataLaneFixture implements AutoCloseable {
         workers[index] = new WorkerInfo(new HostPort("origin", 7400 + index), random.nextLong());
         LogReader reader = readerDecorator.apply(cluster.createLogReader(process));
         servers[index] = SourceServer.start(
-                new SourceContext("north", process, reader, config, catalog, problems),
+                new SourceContext("north", process, job -> process.schedule(COMPRESSION_TIME, job), reader, config, catalog, problems),
                 network.addWorker("north", workers[index].address(), process));
     }
 

@@ -1,0 +1,86 @@
+package io.sitemirror.worker.feed;
+
+import static io.sitemirror.worker.feed.TextWords.FLAGS;
+import static io.sitemirror.worker.feed.TextWords.ONES;
+import static io.sitemirror.worker.feed.TextWords.findNonZeroByte;
+import static io.sitemirror.worker.feed.TextWords.getWord;
+import static io.sitemirror.worker.feed.TextWords.setWord;
+
+/**
+ * One thread's buffers for a frame's text and its four parts: the skeleton, decimal digits, hexadecimal digits and other
+ * characters. The skeleton is the text with a placeholder for each character that is in one of the other parts.
+ *
+ * <p>zstd then finds long matches in the skeleton, and has a Huffman code for each alphabet; see {@code
+ * journal/frame-splitting.md}.
+ */
+final class SplitFrame {
+    static final int SKELETON = 0;
+    static final int PART_COUNT = 4;
+
+    /** This and the three higher bytes are not in UTF-8. Their part is 1 plus the number of their two low bits that are set. */
+    static final int FIRST_PLACEHOLDER = 0xFC;
+
+    /** Words are read and written up to this far beyond the end of a text. */
+    private static final int PADDING_SIZE = 2 * Long.BYTES;
+
+    private static final ThreadLocal<SplitFrame> INSTANCE = ThreadLocal.withInitial(SplitFrame::new);
+
+    private final byte[] text = new byte[FeedProtocol.MAX_FRAME_SIZE + PADDING_SIZE];
+    private final byte[][] parts = new byte[PART_COUNT][text.length];
+
+    private SplitFrame() {}
+
+    static SplitFrame getForThread() {
+        return INSTANCE.get();
+    }
+
+    static long flagPlaceholders(long word) {
+        return ((word & ~FLAGS) + (0x100 - FIRST_PLACEHOLDER) * ONES) & word & FLAGS;
+    }
+
+    byte[] getText() {
+        return text;
+    }
+
+    byte[] getPart(int partIndex) {
+        return parts[partIndex];
+    }
+
+    /** Fills the other parts from {@code size} bytes of text and skeleton, and returns the sizes of all parts. */
+    int[] splitText(int size) {
+        return copyVariables(size, true);
+    }
+
+    /** Fills the text from {@code size} bytes of skeleton and the other parts, and returns the sizes that it has read. */
+    int[] joinText(int size) {
+        System.arraycopy(parts[SKELETON], 0, text, 0, size);
+        return copyVariables(size, false);
+    }
+
+    private int[] copyVariables(int size, boolean toParts) {
+        int[] partSizes = {size, 0, 0, 0};
+        byte[] skeleton = parts[SKELETON];
+        setWord(skeleton, size, 0);
+        for (int index = 0; index < size; ) {
+            long placeholders = flagPlaceholders(getWord(skeleton, index));
+            if (placeholders == 0) {
+                index += Long.BYTES;
+                continue;
+            }
+            index += findNonZeroByte(placeholders);
+            long word = getWord(skeleton, index);
+            int partIndex = 1 + Long.bitCount(word & 3);
+            long difference = word ^ ((word & 0xFF) * ONES);
+            int length = findNonZeroByte(difference);
+            if (toParts) {
+                setWord(parts[partIndex], partSizes[partIndex], getWord(text, index));
+            } else {
+                setWord(text, index, getWord(parts[partIndex], partSizes[partIndex]));
+                setWord(text, index + length, getWord(skeleton, index + length));
+            }
+            partSizes[partIndex] += length;
+            index += length;
+        }
+        return partSizes;
+    }
+}
