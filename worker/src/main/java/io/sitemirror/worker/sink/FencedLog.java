@@ -127,7 +127,7 @@ final class FencedLog implements AppendListener {
             }
             operationStartNanos = nowNanos;
             pendingTimestamp = records.getMaxTimestamp();
-            pendingBatch = records.encodeBatch(writer.getIdentity(), nextSequence);
+            pendingBatch = records.createBatch(writer.getIdentity(), nextSequence);
             scope.appender().append(pendingBatch, this);
         }
     }

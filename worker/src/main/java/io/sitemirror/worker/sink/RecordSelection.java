@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import java.nio.ByteBuffer;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
@@ -63,8 +64,12 @@ final class RecordSelection {
         return maxTimestamp;
     }
 
+    ProduceBatch createBatch(ProducerIdentity producer, int baseSequence) {
+        return new ProduceBatch(producer, baseSequence, records.size(), size, () -> encodeBatch(producer, baseSequence));
+    }
+
     /** Encodes the records, each with its origin coordinates as an additional last header. */
-    ProduceBatch encodeBatch(ProducerIdentity producer, int baseSequence) {
+    private ByteBuffer encodeBatch(ProducerIdentity producer, int baseSequence) {
         ProduceBatch.Builder batch = new ProduceBatch.Builder(producer, baseSequence, codec, size);
         for (OriginRecord record : records) {
             Header[] headers = Arrays.copyOf(record.headers(), record.headers().length + 1, Header[].class);
@@ -72,6 +77,6 @@ final class RecordSelection {
                     OriginHeader.KEY, new OriginHeader(topicId, record.leaderEpoch(), record.offset()).encode());
             batch.addRecord(record.timestamp(), record.key(), record.value(), headers);
         }
-        return batch.build();
+        return batch.build().encodeBytes();
     }
 }

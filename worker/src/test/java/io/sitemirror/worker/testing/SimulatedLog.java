@@ -140,7 +140,7 @@ public final class SimulatedLog {
         if (error != null) {
             throw error;
         }
-        if (batch.bytes().remaining() > maxMessageBytes) {
+        if (batch.encodeBytes().remaining() > maxMessageBytes) {
             throw new RecordTooLargeException("The batch exceeds " + maxMessageBytes + " bytes.");
         }
         checkEpoch(batch.producer());
@@ -160,7 +160,7 @@ public final class SimulatedLog {
                 throw new OutOfOrderSequenceException("Expected sequence " + expectedSequence + ".");
             }
         }
-        RecordBatch decoded = MemoryRecords.readableRecords(batch.bytes()).firstBatch();
+        RecordBatch decoded = MemoryRecords.readableRecords(batch.encodeBytes()).firstBatch();
         List<LogRecord> records = new ArrayList<>();
         decoded.forEach(record ->
                 records.add(new LogRecord(0, record.timestamp(), record.key(), record.value(), record.headers())));

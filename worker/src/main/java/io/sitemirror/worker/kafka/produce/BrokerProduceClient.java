@@ -154,7 +154,7 @@ public final class BrokerProduceClient implements ProduceClient {
             refreshState();
             if (leaderId >= 0) {
                 queues.computeIfAbsent(
-                                new QueueKey(leaderId, batch.bytes().remaining() >= MIN_BULK_BATCH_SIZE),
+                                new QueueKey(leaderId, batch.maxSize() >= MIN_BULK_BATCH_SIZE),
                                 key -> new ProduceQueue(eventLoop, key.brokerId(), key.bulk()))
                         .add(new ProduceQueue.Append(partition, getLeaderEpoch(), continuity, batch, listener));
             } else {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.produce;
 
+import java.util.function.Supplier;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.nio.ByteBuffer;
 import java.util.zip.Deflater;
@@ -16,11 +17,12 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An encoded, non-transactional record batch.
+ * A non-transactional record batch. It may be encoded only when it is sent, so that a queued batch takes no memory.
  *
- * @param bytes the batch in Kafka's format, which is never modified
+ * @param maxSize about the encoded size in bytes, or the size before compression
+ * @param encoder returns the batch in Kafka's format, with the same records each time; the buffer is never modified
  */
-public record ProduceBatch(ProducerIdentity producer, int baseSequence, int recordCount, ByteBuffer bytes) {
+public record ProduceBatch(ProducerIdentity producer, int baseSequence, int recordCount, int maxSize, Supplier<ByteBuffer> encoder) {
     /** The size in bytes of a batch without records. */
     public static final int HEADER_SIZE = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
@@ -32,6 +34,10 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
     /** Creates a header, for which Kafka has no public class. */
     public static Header createHeader(String key, byte[] value) {
         return new RecordHeader(key, value);
+    }
+
+    public ByteBuffer encodeBytes() {
+        return encoder.get();
     }
 
     /** Returns the base sequence of the following batch. Sequences wrap from {@link Integer#MAX_VALUE} to 0. */
@@ -84,13 +90,10 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
         }
 
         public ProduceBatch build() {
-            return new ProduceBatch(
-                    producer,
-                    baseSequence,
-                    records.numRecords(),
-                    BatchCompressor.supportsCodec(codec)
-                            ? BatchCompressor.compressBatch(records.build(), codec)
-                            : records.build().buffer());
+            ByteBuffer bytes = BatchCompressor.supportsCodec(codec)
+                    ? BatchCompressor.compressBatch(records.build(), codec)
+                    : records.build().buffer();
+            return new ProduceBatch(producer, baseSequence, records.numRecords(), bytes.remaining(), () -> bytes);
         }
     }
 }

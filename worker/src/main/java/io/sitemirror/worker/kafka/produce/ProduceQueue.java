@@ -110,12 +110,16 @@ final class ProduceQueue {
 
         /** Adds {@code append} unless the request is full or already has a batch for its partition. */
         boolean tryAdd(Append append) {
-            TopicIdPartition partition = append.partition();
-            ByteBuffer bytes = append.batch().bytes();
-            if ((size > 0 && size + bytes.remaining() > TARGET_REQUEST_SIZE)
-                    || appends.putIfAbsent(partition.topicPartition(), append) != null) {
+            if ((size > 0 && size + append.batch().maxSize() > TARGET_REQUEST_SIZE)
+                    || appends.putIfAbsent(append.partition().topicPartition(), append) != null) {
                 return false;
             }
+            size += append.batch().maxSize();
+            return true;
+        }
+
+        private void encodeAppend(Append append) {
+            TopicIdPartition partition = append.partition();
             TopicProduceData topic = topics.get(partition.topicId());
             if (topic == null) {
                 topic = new TopicProduceData().setName(partition.topic()).setTopicId(partition.topicId());
@@ -126,9 +130,7 @@ final class ProduceQueue {
             topic.partitionData()
                     .add(new PartitionProduceData()
                             .setIndex(partition.partition())
-                            .setRecords(MemoryRecords.readableRecords(bytes)));
-            size += bytes.remaining();
-            return true;
+                            .setRecords(MemoryRecords.readableRecords(append.batch().encodeBytes())));
         }
 
         /** Checks the leader epochs that {@link LogContinuity} requires, on the connection that the batches will use. */
@@ -175,9 +177,7 @@ final class ProduceQueue {
             if (appends.isEmpty()) {
                 releaseConnection();
             } else {
-                Request confirmed = new Request(connectionIndex);
-                appends.values().forEach(confirmed::tryAdd);
-                confirmed.send();
+                send();
             }
         }
 
@@ -194,6 +194,7 @@ final class ProduceQueue {
 
         private void send() {
             sentNanos = eventLoop.getNanoTime();
+            appends.values().forEach(this::encodeAppend);
             // The broker's timeout is the shorter one, so that it reports the partitions that did replicate.
             data.setAcks((short) -1).setTimeoutMs(brokers.getRequestTimeoutMs() / 2);
             brokers.send(brokerId, connectionIndex, ProduceRequest.builder(data), this::onResponse, this::onFailure);

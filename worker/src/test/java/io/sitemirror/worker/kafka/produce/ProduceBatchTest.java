@@ -28,7 +28,7 @@ class ProduceBatchTest {
             builder.addRecord(10, null, null, new Header[0]);
 
             RecordBatch batch =
-                    MemoryRecords.readableRecords(builder.build().bytes()).firstBatch();
+                    MemoryRecords.readableRecords(builder.build().encodeBytes()).firstBatch();
 
             assertThat(batch.isValid()).isTrue();
             assertThat(batch.compressionType().name).isEqualTo(codec);
