@@ -43,7 +43,8 @@ final class LoadTopics {
                 remaining > 0;
                 remaining -= LoadOptions.PARTITIONS_PER_TOPIC) {
             topics.add(new NewTopic(
-                            options.createName("events", topics.size()),
+                            // Names that end in their index make the hash codes of ten partitions collide.
+ options.createName("events", topics.size()) + "-v1",
                             Optional.of(Math.min(remaining, LoadOptions.PARTITIONS_PER_TOPIC)),
                             Optional.empty())
                     .configs(options.isCompacted() ? COMPACTION_CONFIG : Map.of()));

@@ -11,15 +11,15 @@ import java.util.Map;
 /**
  * Selects the compression of each payload of one connection; journal/frame-format.md has the measurements.
  *
- * <p>Time in which the sender waits for the link is spare, and {@value #ENCODING_TIME_PER_BLOCKED_TIME} times that much may be spent on a compression that
- * samples have shown to be smaller. The sender thus never becomes the limit. The topics of a payload that did not shrink
- * may send a multiple of its size uncompressed before they are compressed again.
+ * <p>While the sender waits for the link at least a third of the time, it uses the compression that samples have shown to
+ * be the smallest. The sender thus never becomes the limit. The topics of a payload that did not shrink may send a
+ * multiple of its size uncompressed before they are compressed again.
  */
 final class CompressionPolicy {
     /** Other compressions than {@code FAST} start with this much spare time and end with none. */
     private static final long MAX_SPARE_NANOS = Duration.ofMillis(300).toNanos();
 
-    private static final int ENCODING_TIME_PER_BLOCKED_TIME = 4;
+    private static final int BLOCKED_TIME_WEIGHT = 2;
 
     /** A compression replaces one that takes less CPU only if its samples are smaller by this fraction. */
     private static final double MIN_GAIN = 0.06;
@@ -59,11 +59,12 @@ final class CompressionPolicy {
 
     /** Records that the sender had output that the link did not accept. */
     void addBlockedTime(long nanos) {
-        spareNanos = Math.min(spareNanos + ENCODING_TIME_PER_BLOCKED_TIME * nanos, MAX_SPARE_NANOS);
+        spareNanos = Math.min(spareNanos + BLOCKED_TIME_WEIGHT * nanos, MAX_SPARE_NANOS);
         linkLimited |= spareNanos == MAX_SPARE_NANOS;
     }
 
-    void addEncodingTime(long nanos) {
+    /** Records time in which the sender encoded, or had nothing to send. */
+    void addUnblockedTime(long nanos) {
         spareNanos = Math.max(spareNanos - nanos, 0);
         linkLimited &= spareNanos > 0;
     }

@@ -40,7 +40,7 @@ final class FrameSender {
     private boolean encoding;
 
     private boolean closed;
-    private long blockedNanos;
+    private long accountedNanos;
 
     private long windowBytes;
     private long sentCredit;
@@ -49,6 +49,7 @@ final class FrameSender {
     FrameSender(SourceContext context, Connection connection, Supplier<FeedEvent> heartbeatFactory) {
         scheduler = context.scheduler();
         compressionExecutor = context.compressionExecutor();
+        accountedNanos = scheduler.getNanoTime();
         this.connection = connection;
         this.heartbeatFactory = heartbeatFactory;
     }
@@ -118,10 +119,7 @@ final class FrameSender {
 
     private void startJob() {
         sendTimer = null;
-        long startNanos = scheduler.getNanoTime();
-        if (linkBlocked) {
-            compression.addBlockedTime(startNanos - blockedNanos);
-        }
+        setLinkBlocked(false);
         if (!hasOutput() || !connection.isWritable()) {
             continueSending();
             return;
@@ -135,21 +133,20 @@ final class FrameSender {
         if (job.isExpensive()) {
             compressionExecutor.execute(() -> {
                 EncodingJob.Result result = job.encodeFrames();
-                scheduler.execute(() -> completeJob(result, startNanos));
+                scheduler.execute(() -> completeJob(result));
             });
         } else {
-            completeJob(job.encodeFrames(), startNanos);
+            completeJob(job.encodeFrames());
         }
     }
 
-    private void completeJob(EncodingJob.Result result, long startNanos) {
+    private void completeJob(EncodingJob.Result result) {
         if (closed) {
             result.frames().forEach(ByteBuf::release);
             encoder.close();
             return;
         }
         encoding = false;
-        compression.addEncodingTime(scheduler.getNanoTime() - startNanos);
         if (!result.sampleSizes().isEmpty()) {
             compression.addSample(result.sampleSizes());
         }
@@ -164,11 +161,21 @@ final class FrameSender {
     private void continueSending() {
         connection.reportBacklog(backlog.getEncodedBytes(writer.getPayload().readableBytes()));
         boolean writable = connection.isWritable();
-        linkBlocked = !writable && hasOutput();
-        blockedNanos = scheduler.getNanoTime();
+        setLinkBlocked(!writable && hasOutput());
         if (writable) {
             scheduleSend();
         }
+    }
+
+    private void setLinkBlocked(boolean blocked) {
+        long elapsedNanos = scheduler.getNanoTime() - accountedNanos;
+        if (linkBlocked) {
+            compression.addBlockedTime(elapsedNanos);
+        } else {
+            compression.addUnblockedTime(elapsedNanos);
+        }
+        accountedNanos += elapsedNanos;
+        linkBlocked = blocked;
     }
 
     private OutboundStream takeNextStream() {

@@ -39,7 +39,7 @@ class CompressionPolicyTest {
         policy.addBlockedTime(ONE_SECOND_NANOS);
         assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.STRONG);
 
-        policy.addEncodingTime(ONE_SECOND_NANOS);
+        policy.addUnblockedTime(ONE_SECOND_NANOS);
         assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST);
     }
 
