@@ -34,7 +34,6 @@ public final class BrokerClient {
     /** The broker ID that selects the least loaded broker. */
     public static final int ANY_BROKER = -1;
 
-    private static final int MAX_IN_FLIGHT_PER_CONNECTION = 16;
     private static final long CONNECTION_POLL_TIMEOUT_MS = 20;
 
     private record UnsentRequest(ClientRequest request, Consumer<KafkaException> onFailure) {}
@@ -57,6 +56,7 @@ public final class BrokerClient {
     private final Map<String, SendQueue> sendQueues = new HashMap<>();
     private final OutageDetector outageDetector = new OutageDetector();
     private final Metrics metrics = new Metrics();
+    private final BufferRecycler buffers = new BufferRecycler();
     private final Executor callbackExecutor;
     private final TopicMetadata metadata;
     private final NetworkClient client;
@@ -67,22 +67,9 @@ public final class BrokerClient {
         this.callbackExecutor = callbackExecutor;
         AdminClientConfig config = new AdminClientConfig(clientProperties);
         LogContext logContext = new LogContext();
-        List<String> bootstrapServers = config.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
         requestTimeoutMs = config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
         metadata = new TopicMetadata(logContext);
-        ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrapServers, metadata);
-        client = ClientUtils.createNetworkClient(
-                config,
-                bootstrapServers,
-                metrics,
-                "sitemirror",
-                logContext,
-                new ApiVersions(),
-                Time.SYSTEM,
-                MAX_IN_FLIGHT_PER_CONNECTION,
-                metadata,
-                null,
-                null);
+        client = NetworkClients.createClient(config, metadata, metrics, buffers, logContext);
         stallMonitor = new StallMonitor(client, metadata);
     }
 
@@ -92,6 +79,11 @@ public final class BrokerClient {
 
     public OutageDetector getOutageDetector() {
         return outageDetector;
+    }
+
+    /** Returns the source of all response buffers. */
+    public BufferRecycler getBuffers() {
+        return buffers;
     }
 
     /** Returns the configured {@code request.timeout.ms}. */

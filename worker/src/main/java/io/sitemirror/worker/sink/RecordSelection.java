@@ -65,18 +65,18 @@ final class RecordSelection {
     }
 
     ProduceBatch createBatch(ProducerIdentity producer, int baseSequence) {
-        return new ProduceBatch(producer, baseSequence, records.size(), size, () -> encodeBatch(producer, baseSequence));
+        return new ProduceBatch(producer, baseSequence, records.size(), size, buffer -> encodeBatch(producer, baseSequence, buffer));
     }
 
     /** Encodes the records, each with its origin coordinates as an additional last header. */
-    private ByteBuffer encodeBatch(ProducerIdentity producer, int baseSequence) {
-        ProduceBatch.Builder batch = new ProduceBatch.Builder(producer, baseSequence, codec, size);
+    private ByteBuffer encodeBatch(ProducerIdentity producer, int baseSequence, ByteBuffer buffer) {
+        ProduceBatch.Builder batch = new ProduceBatch.Builder(producer, baseSequence, codec, buffer);
         for (OriginRecord record : records) {
             Header[] headers = Arrays.copyOf(record.headers(), record.headers().length + 1, Header[].class);
             headers[headers.length - 1] = ProduceBatch.createHeader(
                     OriginHeader.KEY, new OriginHeader(topicId, record.leaderEpoch(), record.offset()).encode());
             batch.addRecord(record.timestamp(), record.key(), record.value(), headers);
         }
-        return batch.build().encodeBytes();
+        return batch.buildBytes();
     }
 }

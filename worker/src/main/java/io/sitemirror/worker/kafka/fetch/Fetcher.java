@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.fetch;
 
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
@@ -95,8 +96,23 @@ abstract class Fetcher {
                         connectionIndex,
                         new FetchRequest.SimpleBuilder(request),
                         context.getClient().getRequestTimeoutMs() + request.maxWaitMs(),
-                        response -> completeFetch(leaderCheck, () -> onResponse(response.data(), sentNanos)),
+                        response -> completeFetch(leaderCheck, () -> {
+onResponse(response.data(), sentNanos);
+releaseBuffer(response.data());
+}),
                         failure -> completeFetch(leaderCheck, () -> failAllCursors(failure)));
+    }
+
+    /** All records of a response are slices of one buffer, from which {@link FetchedPartition} has copied them. */
+    private void releaseBuffer(FetchResponseData response) {
+        for (var topic : response.responses()) {
+            for (var partition : topic.partitions()) {
+                if (partition.records() instanceof MemoryRecords records && records.sizeInBytes() > 0) {
+                    context.getClient().getBuffers().release(records.buffer());
+                    return;
+                }
+            }
+        }
     }
 
     private void completeFetch(Cancellable leaderCheck, Runnable handler) {

@@ -1,6 +1,6 @@
 package io.sitemirror.worker.kafka.produce;
 
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.nio.ByteBuffer;
 import java.util.zip.Deflater;
@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * A non-transactional record batch. It may be encoded only when it is sent, so that a queued batch takes no memory.
  *
  * @param maxSize about the encoded size in bytes, or the size before compression
- * @param encoder returns the batch in Kafka's format, with the same records each time; the buffer is never modified
+ * @param encoder returns the batch in Kafka's format, with the same records each time; it may use its argument, a heap buffer of {@code maxSize} bytes
  */
-public record ProduceBatch(ProducerIdentity producer, int baseSequence, int recordCount, int maxSize, Supplier<ByteBuffer> encoder) {
+public record ProduceBatch(ProducerIdentity producer, int baseSequence, int recordCount, int maxSize, UnaryOperator<ByteBuffer> encoder) {
     /** The size in bytes of a batch without records. */
     public static final int HEADER_SIZE = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
@@ -36,8 +36,9 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
         return new RecordHeader(key, value);
     }
 
+    /** Returns the batch in a buffer that is never modified. */
     public ByteBuffer encodeBytes() {
-        return encoder.get();
+        return encoder.apply(ByteBuffer.allocate(maxSize));
     }
 
     /** Returns the base sequence of the following batch. Sequences wrap from {@link Integer#MAX_VALUE} to 0. */
@@ -59,11 +60,16 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
          * @param expectedSize initial buffer size in bytes
          */
         public Builder(ProducerIdentity producer, int baseSequence, String codec, int expectedSize) {
+            this(producer, baseSequence, codec, ByteBuffer.allocate(expectedSize));
+        }
+
+        /** Starts a batch in the heap buffer {@code buffer}, which is replaced if it is too small. */
+        public Builder(ProducerIdentity producer, int baseSequence, String codec, ByteBuffer buffer) {
             this.producer = producer;
             this.baseSequence = baseSequence;
             this.codec = CompressionType.forName(codec);
             records = MemoryRecords.builder(
-                    ByteBuffer.allocate(expectedSize),
+buffer,
                     RecordBatch.MAGIC_VALUE_V2,
                     selectCompression(this.codec),
                     TimestampType.CREATE_TIME,
@@ -89,11 +95,15 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
             records.append(Math.max(timestamp, RecordBatch.NO_TIMESTAMP), key, value, headers);
         }
 
-        public ProduceBatch build() {
-            ByteBuffer bytes = BatchCompressor.supportsCodec(codec)
+        public ByteBuffer buildBytes() {
+            return BatchCompressor.supportsCodec(codec)
                     ? BatchCompressor.compressBatch(records.build(), codec)
                     : records.build().buffer();
-            return new ProduceBatch(producer, baseSequence, records.numRecords(), bytes.remaining(), () -> bytes);
+        }
+
+        public ProduceBatch build() {
+            ByteBuffer bytes = buildBytes();
+            return new ProduceBatch(producer, baseSequence, records.numRecords(), bytes.remaining(), unused -> bytes);
         }
     }
 }

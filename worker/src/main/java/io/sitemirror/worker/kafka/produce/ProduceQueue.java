@@ -101,6 +101,7 @@ final class ProduceQueue {
         private final Map<Uuid, TopicProduceData> topics = new HashMap<>();
         private final Map<TopicPartition, Append> appends = new LinkedHashMap<>();
         private final int connectionIndex;
+        private ByteBuffer batchBuffer = ByteBuffer.allocate(0);
         private long size;
         private long sentNanos;
 
@@ -127,10 +128,12 @@ final class ProduceQueue {
                 data.topicData().add(topic);
             }
 
+            ByteBuffer buffer = batchBuffer.slice(batchBuffer.position(), append.batch().maxSize());
+            batchBuffer.position(batchBuffer.position() + buffer.capacity());
             topic.partitionData()
                     .add(new PartitionProduceData()
                             .setIndex(partition.partition())
-                            .setRecords(MemoryRecords.readableRecords(append.batch().encodeBytes())));
+                            .setRecords(MemoryRecords.readableRecords(append.batch().encoder().apply(buffer))));
         }
 
         /** Checks the leader epochs that {@link LogContinuity} requires, on the connection that the batches will use. */
@@ -194,6 +197,7 @@ final class ProduceQueue {
 
         private void send() {
             sentNanos = eventLoop.getNanoTime();
+            batchBuffer = brokers.getBuffers().tryAllocate(Math.toIntExact(size));
             appends.values().forEach(this::encodeAppend);
             // The broker's timeout is the shorter one, so that it reports the partitions that did replicate.
             data.setAcks((short) -1).setTimeoutMs(brokers.getRequestTimeoutMs() / 2);
@@ -202,6 +206,7 @@ final class ProduceQueue {
 
         private void onResponse(ProduceResponse response) {
             data.releaseBuffer();
+            brokers.getBuffers().release(batchBuffer);
             for (TopicProduceResponse topic : response.data().responses()) {
                 // From version 13, responses have topic IDs instead of names.
                 TopicProduceData requestedTopic = topics.get(topic.topicId());
