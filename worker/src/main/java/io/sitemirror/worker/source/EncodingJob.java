@@ -14,7 +14,7 @@ import java.util.Map;
  */
 record EncodingJob(FrameEncoder encoder, ByteBuf payload, Compression compression, boolean sampleDue) {
     /** Bounds what one job adds to a connection's queue. */
-    private static final int MAX_FRAME_COUNT = 4;
+    private static final int MAX_FRAME_COUNT = 16;
 
     /** A smaller payload takes less time to compress than two thread handoffs add to its lag. */
     private static final int MIN_EXPENSIVE_SIZE = 256 << 10;

@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the buffered data of one connection's streams, one block per turn, while the link and the window allow. */
 final class FrameSender {
-    private static final int FULL_PAYLOAD_SIZE = 256 << 10;
+    private static final int MIN_FULL_PAYLOAD_SIZE = 256 << 10;
+    private static final int MAX_FULL_PAYLOAD_SIZE = 1200 << 10;
+
+    /** Payloads shrink if one blocks the connection for longer, because live records wait behind it. */
+    private static final Duration MAX_BLOCKED_TIME = Duration.ofMillis(25);
 
     /** Each partly sent batch holds a decompressor, whose window can have several MiB outside the heap. */
     static final int MAX_OPEN_BATCH_COUNT = 8;
@@ -42,6 +46,7 @@ final class FrameSender {
     private boolean closed;
     private long accountedNanos;
 
+    private int fullPayloadSize = MIN_FULL_PAYLOAD_SIZE;
     private long windowBytes;
     private long sentCredit;
     private long releasedCredit;
@@ -171,6 +176,9 @@ final class FrameSender {
         long elapsedNanos = scheduler.getNanoTime() - accountedNanos;
         if (linkBlocked) {
             compression.addBlockedTime(elapsedNanos);
+            if (elapsedNanos > MAX_BLOCKED_TIME.toNanos()) {
+                fullPayloadSize = Math.max(MIN_FULL_PAYLOAD_SIZE, fullPayloadSize / 2);
+            }
         } else {
             compression.addUnblockedTime(elapsedNanos);
         }
@@ -191,7 +199,7 @@ final class FrameSender {
         writer.beginPayload();
         compression.beginPayload();
         ByteBuf payload = writer.getPayload();
-        while (canWriteBlock() && payload.readableBytes() < FULL_PAYLOAD_SIZE) {
+        while (canWriteBlock() && payload.readableBytes() < fullPayloadSize) {
             OutboundStream stream = takeNextStream();
             int previousSize = payload.readableBytes();
             sentCredit += stream.writeNext(writer);
@@ -204,6 +212,9 @@ final class FrameSender {
             readyStreams.chargeTurn(blockSize);
             compression.addBlock(stream.getTopic(), blockSize);
         }
+        // Each job waits for two threads, so only large ones fill a fast link from a busy machine.
+        int size = payload.readableBytes();
+        fullPayloadSize = Math.max(MIN_FULL_PAYLOAD_SIZE, Math.min(MAX_FULL_PAYLOAD_SIZE, Math.min(size, fullPayloadSize) * 3 / 2));
         if (heartbeatDue) {
             heartbeatDue = false;
             writer.writeEvent(heartbeatFactory.get());
