@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** One run of a load and its checker, on a testbed of its own or on external clusters. */
 public final class Experiment {
     /** A copy is current if it lacks no record older than this. */
-    private static final int CURRENT_LAG_MS = 1_000;
+    static final int CURRENT_LAG_MS = 1_000;
 
     /** Lag is sampled precisely once the total backlog is below this many seconds of one flow. */
     private static final int PRECISE_LAG_BACKLOG_S = 60;

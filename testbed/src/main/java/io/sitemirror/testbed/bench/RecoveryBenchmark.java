@@ -1,6 +1,7 @@
 package io.sitemirror.testbed.bench;
 
 import io.sitemirror.testbed.bench.HarborLink.Direction;
+import io.sitemirror.testbed.checker.PartitionHistory;
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.load.PayloadEntropy;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -18,6 +20,7 @@ import picocli.CommandLine.Option;
         description = "Time from the return of Harbor's link until every copy is within 1 s of its origin.")
 final class RecoveryBenchmark extends Benchmark {
     private static final int PLOT_MARGIN_MS = 10_000;
+    private static final String PRIORITY_TOPIC_PATTERN = ".*0-v1";
 
     @Option(names = "--outage", paramLabel = "DURATION", description = "Length of the outage. Default: 120s.")
     Duration outageDuration = Duration.ofMinutes(2);
@@ -37,6 +40,11 @@ final class RecoveryBenchmark extends Benchmark {
     @Nullable
     URI northWorkerUri;
 
+    @Option(
+            names = "--priority-topics",
+            description = "Give every tenth topic a higher priority, and report when those are current.")
+    boolean priorityTopics;
+
     /** Returns the shortest possible recovery, or NaN if the compressed live rate alone fills the budget. */
     static double computeLimitSeconds(
             double outageSeconds, double liveRate, double compressionRatio, double budgetRate) {
@@ -49,6 +57,13 @@ final class RecoveryBenchmark extends Benchmark {
     @Override
     void prepareOptions() {
         requireOutageSource();
+        if (priorityTopics) {
+            if (!sites.isEmpty() || !options.workerYaml.isBlank()) {
+                throw new IllegalArgumentException(
+                        "--priority-topics cannot be combined with --sites or --worker-yaml");
+            }
+            options.workerYaml = "topics: {rules: [{pattern: '" + PRIORITY_TOPIC_PATTERN + "', priority: 10}]}";
+        }
         if (northWorkerUri != null && (sites.isEmpty() || !"http".equals(northWorkerUri.getScheme()))) {
             throw new IllegalArgumentException(
                     "--north-outage needs --sites and a URL of the form http://HOST:PORT, but is " + northWorkerUri);
@@ -61,11 +76,15 @@ final class RecoveryBenchmark extends Benchmark {
     @Override
     void measure(Experiment experiment, Report report) throws InterruptedException, IOException {
         experiment.getWorkload().startLagProbes();
-        experiment.getWorkload().setPreciseLag(outageDuration.compareTo(LOAD_PERIOD) < 0);
+        experiment.getWorkload().setPreciseLag(priorityTopics || outageDuration.compareTo(LOAD_PERIOD) < 0);
         Measurement total = new Measurement(experiment);
         Outage outage = runHarborOutage(experiment, outageDuration);
         long backlog = experiment.getLastSample().backlog();
         Measurement recovery = new Measurement(experiment);
+        if (priorityTopics) {
+            waitUntilPriorityTopicsAreCurrent(experiment);
+            report.put("priority_recovery_s", (experiment.getTimeMs() - outage.endMs()) / 1e3);
+        }
         double recoverySeconds = (experiment.waitUntilCopiesAreCurrent() - outage.endMs()) / 1e3;
         recovery.stop();
         total.stop();
@@ -73,8 +92,13 @@ final class RecoveryBenchmark extends Benchmark {
         double outageSeconds = (outage.endMs() - outage.beginMs()) / 1e3;
         double budgetMegabits = options.getBudgetBitsPerSecond() / 1e6;
         // Each direction of Harbor's link carries two flows, each with one of the three sites' records.
-        double liveMegabits =
-                total.getCounts().payloadBytes() * 8 / 1e6 / total.getSeconds() * options.load.getShardCount() * 2 / 3;
+        double linkShare = options.load.hasSingleOrigin() ? 1 : 2.0 / 3;
+        double liveMegabits = total.getCounts().payloadBytes()
+                * 8
+                / 1e6
+                / total.getSeconds()
+                * options.load.getShardCount()
+                * linkShare;
         double compressionRatio = PayloadEntropy.measureStreamRatio(options.load);
         double toHarborMegabits = recovery.getMegabitsPerSecond(Direction.TO_HARBOR);
         double fromHarborMegabits = recovery.getMegabitsPerSecond(Direction.FROM_HARBOR);
@@ -103,5 +127,24 @@ final class RecoveryBenchmark extends Benchmark {
             experiment.printStep("All copies are current " + recoverySeconds + " s after the link returned");
             NorthOutage.runOnSites(experiment, northWorkerUri, report);
         }
+    }
+
+    private void waitUntilPriorityTopicsAreCurrent(Experiment experiment) throws InterruptedException {
+        List<PartitionHistory> partitions = experiment.getChecker().getPartitions().stream()
+                .filter(partition -> partition
+                        .getTopicPartition(partition.getOrigin())
+                        .topic()
+                        .matches(PRIORITY_TOPIC_PATTERN))
+                .toList();
+        experiment.waitUntil(
+                "the priority topics are current",
+                outageDuration.plusMinutes(1),
+                () -> partitions.stream().allMatch(partition -> isCurrent(partition, experiment.getTimeMs())));
+    }
+
+    private static boolean isCurrent(PartitionHistory partition, int nowMs) {
+        return IntStream.range(0, Testbed.SITES.size())
+                .allMatch(site ->
+                        site == partition.getOrigin() || partition.getLagMs(site, nowMs) <= Experiment.CURRENT_LAG_MS);
     }
 }

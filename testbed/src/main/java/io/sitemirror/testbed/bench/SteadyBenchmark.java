@@ -31,7 +31,7 @@ final class SteadyBenchmark extends Benchmark {
         int startMs = experiment.getTimeMs();
         Measurement steady = Measurement.measureFor(experiment, duration);
         // Harbor's link carries four flows, each with one of the three sites' records.
-        double harborPayloadBytes = steady.getCounts().payloadBytes() * 4.0 / 3;
+        double harborPayloadBytes = steady.getCounts().payloadBytes() * (options.load.hasSingleOrigin() ? 1 : 4.0 / 3);
         report.put("copy_lag_p50_ms", steady.getCopyLagsMs(Testbed.SITES, 50));
         report.put("copy_lag_p99_ms", steady.getCopyLagsMs(Testbed.SITES, 99));
         report.put(

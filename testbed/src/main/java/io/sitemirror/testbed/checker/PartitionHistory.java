@@ -181,7 +181,7 @@ public final class PartitionHistory {
     }
 
     /** Returns the age of the oldest saved record that {@code site} lacked when it was last read. */
-    synchronized int getLagMs(int site, int nowMs) {
+    public synchronized int getLagMs(int site, int nowMs) {
         return getAgeMs(logs[site].getEndSequence(), Math.min(nowMs, readTimesMs[site]));
     }
 

@@ -75,6 +75,9 @@ public final class LoadOptions {
     @Option(names = "--hot-partition", description = "Send 90%% of each site's records to one partition.")
     private boolean hotPartition;
 
+    @Option(names = "--single-origin", description = "Write records only at the first site, north.")
+    private boolean singleOrigin;
+
     @Option(
             names = "--prefix",
             paramLabel = "NAME",
@@ -188,6 +191,10 @@ public final class LoadOptions {
 
     boolean isCompacted() {
         return compacted;
+    }
+
+    public boolean hasSingleOrigin() {
+        return singleOrigin;
     }
 
     boolean hasHotPartition() {

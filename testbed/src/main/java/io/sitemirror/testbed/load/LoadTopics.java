@@ -44,7 +44,7 @@ final class LoadTopics {
                 remaining -= LoadOptions.PARTITIONS_PER_TOPIC) {
             topics.add(new NewTopic(
                             // Names that end in their index make the hash codes of ten partitions collide.
- options.createName("events", topics.size()) + "-v1",
+                            options.createName("events", topics.size()) + "-v1",
                             Optional.of(Math.min(remaining, LoadOptions.PARTITIONS_PER_TOPIC)),
                             Optional.empty())
                     .configs(options.isCompacted() ? COMPACTION_CONFIG : Map.of()));

@@ -110,7 +110,9 @@ final class SiteProducer implements ClientTask {
             if (transactional) {
                 producer.initTransactions();
             }
-            sendScheduledRecords();
+            if (site == 0 || !context.options.hasSingleOrigin()) {
+                sendScheduledRecords();
+            }
             commitTransaction();
         } finally {
             producer.close(context.closed ? Duration.ZERO : CLOSE_TIMEOUT);

@@ -1,11 +1,11 @@
 package io.sitemirror.worker.feed;
 
+import static io.sitemirror.worker.feed.TextWords.FLAGS;
 import static io.sitemirror.worker.feed.TextWords.ONES;
 import static io.sitemirror.worker.feed.TextWords.expandFlags;
-import static io.sitemirror.worker.feed.TextWords.flagRange;
-import static io.sitemirror.worker.feed.TextWords.FLAGS;
 import static io.sitemirror.worker.feed.TextWords.findNonZeroByte;
 import static io.sitemirror.worker.feed.TextWords.flagNonZeroBytes;
+import static io.sitemirror.worker.feed.TextWords.flagRange;
 import static io.sitemirror.worker.feed.TextWords.getWord;
 import static io.sitemirror.worker.feed.TextWords.setWord;
 

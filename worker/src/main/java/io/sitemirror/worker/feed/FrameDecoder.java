@@ -1,15 +1,14 @@
 package io.sitemirror.worker.feed;
 
-import java.util.Arrays;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reassembles payloads from the frames of one connection. After an exception it can only be closed. */
@@ -78,7 +77,8 @@ final class FrameDecoder implements AutoCloseable {
         } else if (!streamStarted) {
             throw new ProtocolException("A frame continues a zstd stream that has not started");
         }
-        ByteBuffer parts = decompressBytes(frame, split ? Arrays.stream(partSizes).sum() : size);
+        ByteBuffer parts =
+                decompressBytes(frame, split ? Arrays.stream(partSizes).sum() : size);
         if (split) {
             payload.writeBytes(joinParts(parts, partSizes), 0, size);
         } else {

@@ -1,14 +1,13 @@
 package io.sitemirror.worker.feed;
 
-import java.util.EnumMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import com.github.luben.zstd.EndDirective;
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts the payloads of one connection into frames, which share a zstd stream. */
 public final class FrameEncoder implements AutoCloseable {
@@ -80,7 +79,11 @@ public final class FrameEncoder implements AutoCloseable {
             output.putInt(partSizes[partIndex]);
         }
         for (int partIndex = 0; partIndex < SplitFrame.PART_COUNT; partIndex++) {
-            compressBlock(input.clear().put(split.getPart(partIndex), 0, partSizes[partIndex]).flip(), output);
+            compressBlock(
+                    input.clear()
+                            .put(split.getPart(partIndex), 0, partSizes[partIndex])
+                            .flip(),
+                    output);
         }
     }
 

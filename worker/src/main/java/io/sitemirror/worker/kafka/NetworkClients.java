@@ -22,19 +22,26 @@ final class NetworkClients {
 
     private NetworkClients() {}
 
-    static NetworkClient createClient(AbstractConfig config, Metadata metadata, Metrics metrics, BufferRecycler buffers, LogContext logContext) {
+    static NetworkClient createClient(
+            AbstractConfig config, Metadata metadata, Metrics metrics, BufferRecycler buffers, LogContext logContext) {
         List<String> bootstrapServers = config.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
         ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrapServers, metadata);
         Selector selector = new Selector(
                 NetworkReceive.UNLIMITED,
                 config.getLong(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG),
-                metrics, Time.SYSTEM, "sitemirror", Map.of(),
+                metrics,
+                Time.SYSTEM,
+                "sitemirror",
+                Map.of(),
                 /* metricsPerConnection= */ false,
                 /* recordTimePerConnection= */ false,
-                ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext), buffers, logContext);
+                ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
+                buffers,
+                logContext);
         return new NetworkClient(
                 /* metadataUpdater= */ null,
-                metadata, selector,
+                metadata,
+                selector,
                 config.getString(CommonClientConfigs.CLIENT_ID_CONFIG),
                 MAX_IN_FLIGHT_PER_CONNECTION,
                 config.getLong(CommonClientConfigs.RECONNECT_BACKOFF_MS_CONFIG),
@@ -52,7 +59,8 @@ final class NetworkClients {
                 new DefaultHostResolver(),
                 /* clientTelemetrySender= */ null,
                 config.getLong(CommonClientConfigs.METADATA_RECOVERY_REBOOTSTRAP_TRIGGER_MS_CONFIG),
-                MetadataRecoveryStrategy.forName(config.getString(CommonClientConfigs.METADATA_RECOVERY_STRATEGY_CONFIG)),
+                MetadataRecoveryStrategy.forName(
+                        config.getString(CommonClientConfigs.METADATA_RECOVERY_STRATEGY_CONFIG)),
                 ClientUtils.bootstrapConfiguration(config, bootstrapServers),
                 config.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG));
     }

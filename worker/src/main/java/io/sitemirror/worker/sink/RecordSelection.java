@@ -1,11 +1,11 @@
 package io.sitemirror.worker.sink;
 
-import java.nio.ByteBuffer;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,7 +65,8 @@ final class RecordSelection {
     }
 
     ProduceBatch createBatch(ProducerIdentity producer, int baseSequence) {
-        return new ProduceBatch(producer, baseSequence, records.size(), size, buffer -> encodeBatch(producer, baseSequence, buffer));
+        return new ProduceBatch(
+                producer, baseSequence, records.size(), size, buffer -> encodeBatch(producer, baseSequence, buffer));
     }
 
     /** Encodes the records, each with its origin coordinates as an additional last header. */

@@ -1,9 +1,9 @@
 package io.sitemirror.worker.source;
 
-import java.util.EnumMap;
 import io.sitemirror.worker.feed.Compression;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.source;
 
-import java.util.concurrent.Executor;
 import io.netty.buffer.ByteBuf;
 import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.feed.FrameEncoder;
@@ -13,6 +12,7 @@ import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -214,7 +214,8 @@ final class FrameSender {
         }
         // Each job waits for two threads, so only large ones fill a fast link from a busy machine.
         int size = payload.readableBytes();
-        fullPayloadSize = Math.max(MIN_FULL_PAYLOAD_SIZE, Math.min(MAX_FULL_PAYLOAD_SIZE, Math.min(size, fullPayloadSize) * 3 / 2));
+        fullPayloadSize = Math.max(
+                MIN_FULL_PAYLOAD_SIZE, Math.min(MAX_FULL_PAYLOAD_SIZE, Math.min(size, fullPayloadSize) * 3 / 2));
         if (heartbeatDue) {
             heartbeatDue = false;
             writer.writeEvent(heartbeatFactory.get());

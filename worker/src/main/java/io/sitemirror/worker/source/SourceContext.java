@@ -1,12 +1,12 @@
 package io.sitemirror.worker.source;
 
-import java.util.concurrent.Executor;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.concurrent.Executor;
 
 /**
  * The dependencies of a {@link SourceServer}.

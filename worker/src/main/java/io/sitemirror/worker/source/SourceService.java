@@ -1,19 +1,19 @@
 package io.sitemirror.worker.source;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** Runs a {@link SourceServer} on its own thread and broker connections. */
 public final class SourceService implements AutoCloseable {
@@ -28,7 +28,11 @@ public final class SourceService implements AutoCloseable {
     private final Cancellable catalogSubscription;
     private Set<String> exportedTopics = Set.of();
 
-    private SourceService(KafkaEventLoop eventLoop, ExecutorService compressionExecutor, SourceServer server, ObservableValue<TopicCatalog> catalog) {
+    private SourceService(
+            KafkaEventLoop eventLoop,
+            ExecutorService compressionExecutor,
+            SourceServer server,
+            ObservableValue<TopicCatalog> catalog) {
         this.eventLoop = eventLoop;
         this.compressionExecutor = compressionExecutor;
         this.server = server;
@@ -47,7 +51,13 @@ public final class SourceService implements AutoCloseable {
                 Math.min(MAX_COMPRESSION_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
                 task -> DaemonThreads.createThread("compression", task));
         SourceContext context = new SourceContext(
-                site, eventLoop, compressionExecutor, new BrokerLogReader(eventLoop, FETCH_INTERVAL), config, catalog, problems);
+                site,
+                eventLoop,
+                compressionExecutor,
+                new BrokerLogReader(eventLoop, FETCH_INTERVAL),
+                config,
+                catalog,
+                problems);
         SourceServer server = SourceServer.start(context, transport);
         eventLoop.execute(() -> eventLoop.getBrokerClient().getOutageDetector().setListener(server::closeSessions));
         return new SourceService(eventLoop, compressionExecutor, server, catalog);

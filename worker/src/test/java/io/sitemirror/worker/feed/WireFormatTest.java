@@ -1,7 +1,5 @@
 package io.sitemirror.worker.feed;
 
-import java.util.Map;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +17,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -57,12 +57,15 @@ class WireFormatTest {
     @Property(tries = 100)
     void joinsEverySplitText(@ForAll long seed) throws IOException {
         Random random = new Random(seed);
-        byte[] characters = "/09:`afg@AZ[,{\n \u0080\u00b0\u00fb\u00fc\u00fd\u00fe\u00ff".getBytes(StandardCharsets.ISO_8859_1);
+        byte[] characters =
+                "/09:`afg@AZ[,{\n \u0080\u00b0\u00fb\u00fc\u00fd\u00fe\u00ff".getBytes(StandardCharsets.ISO_8859_1);
         // Few distinct characters make shapes repeat.
-        int[] alphabet = random.ints(1 + random.nextInt(8), 0, characters.length).toArray();
+        int[] alphabet =
+                random.ints(1 + random.nextInt(8), 0, characters.length).toArray();
         try (FrameEncoder encoder = new FrameEncoder();
                 FrameDecoder decoder = new FrameDecoder()) {
-            for (int size : new int[] {FeedProtocol.MAX_FRAME_SIZE, 1, 1 + random.nextInt(20), 1 + random.nextInt(5000)}) {
+            for (int size :
+                    new int[] {FeedProtocol.MAX_FRAME_SIZE, 1, 1 + random.nextInt(20), 1 + random.nextInt(5000)}) {
                 byte[] text = new byte[size];
                 for (int index = 0; index < size; index++) {
                     text[index] = characters[alphabet[random.nextInt(alphabet.length)]];
@@ -80,8 +83,10 @@ class WireFormatTest {
         Random random = new Random(1);
         ByteBuf payload = Unpooled.buffer();
         while (payload.readableBytes() < FeedProtocol.MAX_FRAME_SIZE) {
-            ByteBufUtil.writeAscii(payload, "{\"order\":\"" + new UUID(random.nextLong(), random.nextLong())
-                    + "\",\"amount\":" + random.nextInt(100_000) + "}");
+            ByteBufUtil.writeAscii(
+                    payload,
+                    "{\"order\":\"" + new UUID(random.nextLong(), random.nextLong()) + "\",\"amount\":"
+                            + random.nextInt(100_000) + "}");
         }
         try (FrameEncoder encoder = new FrameEncoder()) {
             Map<Compression, Integer> sizes = encoder.measureFrameSizes(payload);
@@ -94,7 +99,11 @@ class WireFormatTest {
     void refusesPartSizesThatDifferFromTheSkeleton() {
         List<byte[]> frames = new ArrayList<>();
         try (FrameEncoder encoder = new FrameEncoder()) {
-            appendFrames(encoder, Unpooled.copiedBuffer("1,2,3,", StandardCharsets.US_ASCII), Compression.FAST_SPLIT, frames);
+            appendFrames(
+                    encoder,
+                    Unpooled.copiedBuffer("1,2,3,", StandardCharsets.US_ASCII),
+                    Compression.FAST_SPLIT,
+                    frames);
         }
         // The two decimal digits become hexadecimal ones.
         Unpooled.wrappedBuffer(frames.get(0)).setInt(4, 0).setInt(8, 2);

@@ -28,7 +28,9 @@ class BufferRecyclerTest {
     void boundsTheFreeArrays() {
         allocateBuffers().forEach(buffer -> buffers.release(buffer.put(0, MARK)));
 
-        assertThat(allocateBuffers()).filteredOn(buffer -> buffer.get(0) == MARK).hasSizeBetween(1, 10);
+        assertThat(allocateBuffers())
+                .filteredOn(buffer -> buffer.get(0) == MARK)
+                .hasSizeBetween(1, 10);
     }
 
     private List<ByteBuffer> allocateBuffers() {

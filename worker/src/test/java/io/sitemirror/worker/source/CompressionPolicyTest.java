@@ -1,10 +1,10 @@
 package io.sitemirror.worker.source;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.feed.Compression;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -95,8 +95,17 @@ class CompressionPolicyTest {
     }
 
     private void addSample(int splitSize, int strongSplitSize, int strongSize) {
-        policy.addSample(Map.of(Compression.NONE, 400, Compression.FAST, 100, Compression.FAST_SPLIT, splitSize,
-                Compression.STRONG_SPLIT, strongSplitSize, Compression.STRONG, strongSize));
+        policy.addSample(Map.of(
+                Compression.NONE,
+                400,
+                Compression.FAST,
+                100,
+                Compression.FAST_SPLIT,
+                splitSize,
+                Compression.STRONG_SPLIT,
+                strongSplitSize,
+                Compression.STRONG,
+                strongSize));
     }
 
     private Compression sendPayload(int encodedSize, String... topics) {

@@ -142,7 +142,14 @@ final class DataLaneFixture implements AutoCloseable {
         workers[index] = new WorkerInfo(new HostPort("origin", 7400 + index), random.nextLong());
         LogReader reader = readerDecorator.apply(cluster.createLogReader(process));
         servers[index] = SourceServer.start(
-                new SourceContext("north", process, job -> process.schedule(COMPRESSION_TIME, job), reader, config, catalog, problems),
+                new SourceContext(
+                        "north",
+                        process,
+                        job -> process.schedule(COMPRESSION_TIME, job),
+                        reader,
+                        config,
+                        catalog,
+                        problems),
                 network.addWorker("north", workers[index].address(), process));
     }
 

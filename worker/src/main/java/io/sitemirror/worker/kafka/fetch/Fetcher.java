@@ -1,6 +1,5 @@
 package io.sitemirror.worker.kafka.fetch;
 
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 
@@ -97,9 +97,9 @@ abstract class Fetcher {
                         new FetchRequest.SimpleBuilder(request),
                         context.getClient().getRequestTimeoutMs() + request.maxWaitMs(),
                         response -> completeFetch(leaderCheck, () -> {
-onResponse(response.data(), sentNanos);
-releaseBuffer(response.data());
-}),
+                            onResponse(response.data(), sentNanos);
+                            releaseBuffer(response.data());
+                        }),
                         failure -> completeFetch(leaderCheck, () -> failAllCursors(failure)));
     }
 

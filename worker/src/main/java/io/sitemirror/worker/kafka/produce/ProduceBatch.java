@@ -1,8 +1,8 @@
 package io.sitemirror.worker.kafka.produce;
 
-import java.util.function.UnaryOperator;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.nio.ByteBuffer;
+import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxSize about the encoded size in bytes, or the size before compression
  * @param encoder returns the batch in Kafka's format, with the same records each time; it may use its argument, a heap buffer of {@code maxSize} bytes
  */
-public record ProduceBatch(ProducerIdentity producer, int baseSequence, int recordCount, int maxSize, UnaryOperator<ByteBuffer> encoder) {
+public record ProduceBatch(
+        ProducerIdentity producer, int baseSequence, int recordCount, int maxSize, UnaryOperator<ByteBuffer> encoder) {
     /** The size in bytes of a batch without records. */
     public static final int HEADER_SIZE = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
@@ -69,7 +70,7 @@ public record ProduceBatch(ProducerIdentity producer, int baseSequence, int reco
             this.baseSequence = baseSequence;
             this.codec = CompressionType.forName(codec);
             records = MemoryRecords.builder(
-buffer,
+                    buffer,
                     RecordBatch.MAGIC_VALUE_V2,
                     selectCompression(this.codec),
                     TimestampType.CREATE_TIME,

@@ -128,12 +128,14 @@ final class ProduceQueue {
                 data.topicData().add(topic);
             }
 
-            ByteBuffer buffer = batchBuffer.slice(batchBuffer.position(), append.batch().maxSize());
+            ByteBuffer buffer =
+                    batchBuffer.slice(batchBuffer.position(), append.batch().maxSize());
             batchBuffer.position(batchBuffer.position() + buffer.capacity());
             topic.partitionData()
                     .add(new PartitionProduceData()
                             .setIndex(partition.partition())
-                            .setRecords(MemoryRecords.readableRecords(append.batch().encoder().apply(buffer))));
+                            .setRecords(MemoryRecords.readableRecords(
+                                    append.batch().encoder().apply(buffer))));
         }
 
         /** Checks the leader epochs that {@link LogContinuity} requires, on the connection that the batches will use. */
