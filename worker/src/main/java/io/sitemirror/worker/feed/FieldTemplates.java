@@ -76,7 +76,7 @@ final class FieldTemplates {
                     | fieldClasses[(index - start) >>> 3]
                     | flagNonZeroBytes(word ^ templateWords[wordIndex]);
             templateWords[wordIndex + 1] = classes;
-            long placeholders = classes | SplitFrame.FIRST_PLACEHOLDER * ONES;
+            long placeholders = classes | SplitFrame.PLACEHOLDER_BITS;
             setWord(skeleton, index, word ^ ((word ^ placeholders) & expandFlags(classes & FLAGS)));
             wordIndex += 2;
         }

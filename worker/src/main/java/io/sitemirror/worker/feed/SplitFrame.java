@@ -17,8 +17,8 @@ final class SplitFrame {
     static final int SKELETON = 0;
     static final int PART_COUNT = 4;
 
-    /** This and the three higher bytes are not in UTF-8. Their part is 1 plus the number of their two low bits that are set. */
-    static final int FIRST_PLACEHOLDER = 0xFC;
+    /** A placeholder has these bits, like no byte of UTF-8. Its part is 1 plus the number of its other bits that are set. */
+    static final long PLACEHOLDER_BITS = 0xFCFCFCFCFCFCFCFCL;
 
     /** Words are read and written up to this far beyond the end of a text. */
     private static final int PADDING_SIZE = 2 * Long.BYTES;
@@ -35,7 +35,7 @@ final class SplitFrame {
     }
 
     static long flagPlaceholders(long word) {
-        return ((word & ~FLAGS) + (0x100 - FIRST_PLACEHOLDER) * ONES) & word & FLAGS;
+        return ((word & ~FLAGS) + ~PLACEHOLDER_BITS + ONES) & word & FLAGS;
     }
 
     byte[] getText() {
