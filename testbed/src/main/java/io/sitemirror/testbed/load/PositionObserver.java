@@ -8,10 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListOffsetsResult;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.TopicPartition;
 
 /** Fetches, at one site, the positions of every group that consumes elsewhere. It runs on the site's event loop. */
 final class PositionObserver {
@@ -21,15 +17,15 @@ final class PositionObserver {
     private final LoadContext context;
     private final int site;
     private final GroupOffsetClient client;
-    private final Admin admin;
+    private final LogEndChecker logEnds;
     private final Set<GroupHistory> groupsInFlight = new HashSet<>();
     private int nextGroupIndex;
 
-    PositionObserver(LoadContext context, int site, GroupOffsetClient client, Admin admin) {
+    PositionObserver(LoadContext context, int site, GroupOffsetClient client, LogEndChecker logEnds) {
         this.context = context;
         this.site = site;
         this.client = client;
-        this.admin = admin;
+        this.logEnds = logEnds;
     }
 
     void fetchDuePositions() {
@@ -75,17 +71,6 @@ final class PositionObserver {
                 }
             }
         });
-        if (unreadOffsets.isEmpty()) {
-            return;
-        }
-        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-        unreadOffsets
-                .keySet()
-                .forEach(partition -> request.put(partition.getTopicPartition(site), OffsetSpec.latest()));
-        ListOffsetsResult result = admin.listOffsets(request);
-        unreadOffsets.forEach((partition, offset) -> result.partitionResult(partition.getTopicPartition(site))
-                .toCompletionStage()
-                .thenAccept(end ->
-                        partition.checkPositionWithinLog(site, offset, end.offset(), context.clock.getTimeMs())));
+        logEnds.checkPositions(unreadOffsets);
     }
 }
