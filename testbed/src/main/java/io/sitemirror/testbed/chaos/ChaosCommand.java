@@ -38,6 +38,9 @@ public final class ChaosCommand implements Callable<Integer> {
     /** With Kafka's default of 30 s, the checker would measure its own clients' wait for a paused broker. */
     private static final Duration CLIENT_REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
+    /** A shorter run has too few restarts to recover the CPU time that creating the archives takes. */
+    private static final int MIN_FAULT_COUNT_FOR_ARCHIVES = 20;
+
     @Mixin
     ExperimentOptions options = new ExperimentOptions();
 
@@ -89,6 +92,10 @@ public final class ChaosCommand implements Callable<Integer> {
         }
     }
 
+    private int getFaultCount() {
+        return faultCount > 0 ? faultCount : kinds.size();
+    }
+
     private String getOldestVersionSite() {
         return Testbed.SITES.get(Math.floorMod(options.getLoad().getSeed(), Testbed.SITES.size()));
     }
@@ -111,6 +118,10 @@ public final class ChaosCommand implements Callable<Integer> {
         report.putFinal("checkpoint_age_max_s", () -> wholeRun.getMaxCheckpointAgeMs() / 1e3);
         report.putFinal("outstanding_count", () -> (double) checker.countOutstanding());
         experiment.startLoad(WARM_UP, report);
+        if (getFaultCount() >= MIN_FAULT_COUNT_FOR_ARCHIVES) {
+            experiment.printStep("Creating class-data sharing archives");
+            experiment.getTestbed().createClassArchives();
+        }
         Measurement measurement = new Measurement(experiment);
         RoundRunner runner = new RoundRunner(experiment, disks, !recoveryIntervals);
         try {
@@ -132,7 +143,7 @@ public final class ChaosCommand implements Callable<Integer> {
         report.putFinal("system_load_average_mean", loadAverages::getAverage);
         report.putFinal("system_load_average_max", loadAverages::getMax);
         FaultPlan plan = new FaultPlan(
-                options.getLoad().getSeed(), kinds, faultCount > 0 ? faultCount : kinds.size(), faultCount > 0);
+                options.getLoad().getSeed(), kinds, getFaultCount(), faultCount > 0);
         for (List<List<Fault>> round = plan.planRound(); !round.isEmpty(); round = plan.planRound()) {
             MeasurementWindow window = checker.startWindow();
             double seconds = runner.runRound(round) / 1e3;

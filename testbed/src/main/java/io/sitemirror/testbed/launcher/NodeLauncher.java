@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.launcher;
 
+import java.util.ArrayList;
 import io.sitemirror.testbed.shaper.ShaperConfig;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,11 +49,13 @@ final class NodeLauncher implements AutoCloseable {
 
     synchronized void startNode(Node node) {
         requireOpen(node);
+        List<String> jvmOptions = new ArrayList<>(new ClassArchives(options, directory).getJvmOptions(node));
+        jvmOptions.addAll(options.jvmOptions().getOrDefault(node.role(), List.of()));
         processes.startProcess(
                 node,
                 () -> getProgram(node)
                         .prepareCommand(node)
-                        .toCommandLine(options.jvmOptions().getOrDefault(node.role(), List.of())));
+                        .toCommandLine(jvmOptions));
     }
 
     void waitUntilListening(List<Node> nodes) {

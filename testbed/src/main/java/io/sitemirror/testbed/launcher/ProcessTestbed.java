@@ -209,6 +209,11 @@ final class ProcessTestbed implements Testbed {
     }
 
     @Override
+    public void createClassArchives() {
+        new ClassArchives(options, directory).createArchives();
+    }
+
+    @Override
     public ByteCounts getLinkBytes(String fromSite, String toSite) {
         requireDirection(fromSite, toSite);
         return shaper.getByteCounts(fromSite, toSite);

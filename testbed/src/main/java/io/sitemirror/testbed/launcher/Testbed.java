@@ -127,6 +127,9 @@ public interface Testbed extends AutoCloseable {
     /** Reverts {@link #stopSite} and waits until the site is ready. A {@link #cutSite} stays in effect. */
     void startSite(String site);
 
+    /** Archives the classes that the running processes have loaded, so that later starts need less CPU time. */
+    void createClassArchives();
+
     /** Returns the cumulative bytes that the shaper carried. */
     ByteCounts getLinkBytes(String fromSite, String toSite);
 
