@@ -68,12 +68,14 @@ final class SiteImporter {
         Set<WorkerInfo> workers = new LinkedHashSet<>();
         targets.values().forEach(shard -> getSourceShards(shard).forEach(index -> workers.add(owners.get(index))));
         for (Session session : List.copyOf(sessions.values())) {
-            if (!workers.contains(session.worker)) {
+            // An unused connection stays open, because a reloaded shard would otherwise wait for a handshake.
+            if (!owners.contains(session.worker)) {
                 session.connection.close();
                 sessions.remove(session.worker);
             }
         }
-        workers.forEach(worker -> sessions.computeIfAbsent(worker, Session::new).sendSubscription());
+        workers.forEach(worker -> sessions.computeIfAbsent(worker, Session::new));
+        sessions.values().forEach(Session::sendSubscription);
     }
 
     /** Returns the time before which all commits of the source have reached {@code shard}, or null if there is none. */
