@@ -70,9 +70,12 @@ final class Worker {
         HttpEndpoints http = register(HttpEndpoints.bind(addresses.http()));
         Admin admin = clients.createAdmin("admin");
         components.push(() -> admin.close(Duration.ZERO));
-        InternalTopics internalTopics = register(new InternalTopics(admin, config, problems));
+        KafkaClients catalogClients = clients.withShortRequestTimeout();
+        Admin catalogAdmin = catalogClients.createAdmin("catalog");
+        components.push(() -> catalogAdmin.close(Duration.ZERO));
+        InternalTopics internalTopics = register(new InternalTopics(catalogAdmin, config, problems));
         CatalogStore catalogStore =
-                register(CatalogStore.start(site, config, clients, admin, internalTopics, problems));
+                register(CatalogStore.start(site, config, catalogClients, catalogAdmin, internalTopics, problems));
         ObservableValue<TopicCatalog> catalog = catalogStore.getCatalog();
         WarmUp warmUp = new WarmUp();
         GroupMembership membership =

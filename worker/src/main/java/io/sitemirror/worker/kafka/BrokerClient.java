@@ -52,6 +52,7 @@ public final class BrokerClient {
 
     private final Map<String, SendQueue> sendQueues = new HashMap<>();
     private final OutageDetector outageDetector = new OutageDetector();
+    private final Map<Integer, Node> unlistedBrokers = new HashMap<>();
     private final Metrics metrics = new Metrics();
     private final BufferRecycler buffers = new BufferRecycler();
     private final Executor callbackExecutor;
@@ -68,6 +69,7 @@ public final class BrokerClient {
         metadata = new TopicMetadata(logContext);
         client = NetworkClients.createClient(config, metadata, metrics, buffers, logContext);
         stallMonitor = new StallMonitor(client, metadata);
+        metadata.addUpdateListener(unlistedBrokers::clear);
     }
 
     public TopicMetadata getMetadata() {
@@ -81,6 +83,14 @@ public final class BrokerClient {
     /** Returns the source of all response buffers. */
     public BufferRecycler getBuffers() {
         return buffers;
+    }
+
+    /** Makes a broker that a response named usable at once, if it has returned since the last metadata update. */
+    void addBroker(Node broker) {
+        if (metadata.fetch().nodeById(broker.id()) == null) {
+            unlistedBrokers.put(broker.id(), broker);
+            metadata.requestUpdate(true);
+        }
     }
 
     /** Returns the configured {@code request.timeout.ms}. */
@@ -160,6 +170,7 @@ public final class BrokerClient {
         for (Iterator<SendQueue> queues = sendQueues.values().iterator(); queues.hasNext(); ) {
             SendQueue queue = queues.next();
             while (!queue.requests().isEmpty() && client.ready(queue.node(), nowMs)) {
+                stallMonitor.onRequestDequeued(queue.node().idString());
                 client.send(queue.requests().remove().request(), nowMs);
             }
             if (queue.requests().isEmpty()) {
@@ -189,7 +200,8 @@ public final class BrokerClient {
                     ? null
                     : client.leastLoadedNode(nowMs).node();
         }
-        Node broker = metadata.fetch().nodeById(brokerId);
+        Node listedBroker = metadata.fetch().nodeById(brokerId);
+        Node broker = listedBroker == null ? unlistedBrokers.get(brokerId) : listedBroker;
         return broker == null || connectionIndex == 0 ? broker : new AdditionalConnection(broker, connectionIndex);
     }
 
@@ -216,6 +228,7 @@ public final class BrokerClient {
                 return false;
             }
             queue.requests().remove();
+            stallMonitor.onRequestDequeued(queue.node().idString());
             stallMonitor.onRequestEnded(queue.node().idString(), nowMs);
         }
         return true;

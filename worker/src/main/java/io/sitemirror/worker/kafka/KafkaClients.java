@@ -26,6 +26,16 @@ public final class KafkaClients {
         this.siteProperties = Map.copyOf(siteProperties);
     }
 
+    /**
+     * Returns a factory whose clients leave a frozen broker after 2 s, unless the site sets {@code request.timeout.ms}. It is
+     * for the small requests that a starting worker sends with stock clients, which have no {@link StallMonitor}.
+     */
+    public KafkaClients withShortRequestTimeout() {
+        Map<String, Object> properties = new HashMap<>(siteProperties);
+        properties.putIfAbsent(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, "2000");
+        return new KafkaClients(properties);
+    }
+
     /** Returns a mutable copy of the client properties, with the client ID {@code sitemirror-<name>} by default. */
     public Map<String, Object> createProperties(String name) {
         Map<String, Object> properties = new HashMap<>(DEFAULT_PROPERTIES);

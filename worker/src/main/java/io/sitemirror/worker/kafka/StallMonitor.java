@@ -18,6 +18,7 @@ final class StallMonitor {
 
     private static final class PendingRequests {
         int count;
+        int unsentCount;
         long progressMs;
     }
 
@@ -36,9 +37,15 @@ final class StallMonitor {
 
     void onRequestQueued(String connectionId, long nowMs) {
         PendingRequests requests = getRequests(connectionId);
+        requests.unsentCount++;
         if (requests.count++ == 0) {
             requests.progressMs = nowMs;
         }
+    }
+
+    /** Records that a queued request was sent, or has failed without being sent. */
+    void onRequestDequeued(String connectionId) {
+        getRequests(connectionId).unsentCount--;
     }
 
     void onRequestEnded(String connectionId, long nowMs) {
@@ -75,7 +82,9 @@ final class StallMonitor {
         } else if (nowMs - metadataProgressMs > metadataTimeoutMs
                 && metadata.fetch().nodes().size() > 1) {
             for (Node broker : metadata.fetch().nodes()) {
-                if (client.inFlightRequestCount(broker.idString()) > getRequests(broker.idString()).count) {
+                PendingRequests requests = getRequests(broker.idString());
+                // The client's own requests are Metadata and, on a new connection, ApiVersions.
+                if (client.inFlightRequestCount(broker.idString()) > requests.count - requests.unsentCount) {
                     client.disconnect(broker.idString());
                     metadataProgressMs = nowMs;
                     metadataTimeoutMs *= 2;

@@ -77,6 +77,13 @@ class StallMonitorTest {
     }
 
     @Test
+    void closesAConnectionWhoseHandshakeBlocksAQueuedRequest() {
+        monitor.onRequestQueued(PAUSED_CONNECTION, time.milliseconds());
+
+        assertThat(measureMetadataTimeoutMs()).isLessThanOrEqualTo(2_500);
+    }
+
+    @Test
     void waitsForTheMetadataResponseOfASingleBroker() {
         updateMetadata(1);
         metadata.requestUpdate(true);
@@ -86,7 +93,7 @@ class StallMonitorTest {
         assertThat(client.inFlightRequestCount()).isOne();
     }
 
-    /** The client sends its metadata requests without notifying the monitor. */
+    /** The client sends its Metadata and ApiVersions requests without notifying the monitor. */
     private long measureMetadataTimeoutMs() {
         long startMs = time.milliseconds();
         sendRequest(PAUSED_CONNECTION);
@@ -98,6 +105,7 @@ class StallMonitorTest {
 
     private void sendMonitoredRequest(String connectionId) {
         monitor.onRequestQueued(connectionId, time.milliseconds());
+        monitor.onRequestDequeued(connectionId);
         sendRequest(connectionId);
     }
 
