@@ -1,5 +1,10 @@
 package io.sitemirror.worker.kafka;
 
+import io.sitemirror.client.ClampedPosition;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Topic;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -66,7 +71,7 @@ public final class CoordinatorClient {
                     onFailure.accept(failure);
                 });
         Integer brokerId = coordinatorIds.get(key);
-        if (brokerId != null) {
+        if (brokerId != null && !contradictsMetadata(key, brokerId)) {
             onCoordinator.accept(brokerId);
         } else {
             waitingRequests
@@ -79,6 +84,16 @@ public final class CoordinatorClient {
     /** Returns the cached coordinator of {@code key}, or {@link BrokerClient#ANY_BROKER}. */
     public int getCoordinatorId(String key) {
         return coordinatorIds.getOrDefault(key, BrokerClient.ANY_BROKER);
+    }
+
+    /** A request to a former coordinator costs a position shard a reload, and the metadata often shows the change first. */
+    private boolean contradictsMetadata(String key, int brokerId) {
+        Cluster cluster = brokers.getMetadata().fetch();
+        Integer partitionCount = cluster.partitionCountForTopic(Topic.GROUP_METADATA_TOPIC_NAME);
+        Node expected = type == CoordinatorType.GROUP && partitionCount != null
+                ? cluster.leaderFor(new TopicPartition(Topic.GROUP_METADATA_TOPIC_NAME, ClampedPosition.getGroupPartition(key, partitionCount)))
+                : cluster.nodeById(brokerId);
+        return expected == null || expected.id() != brokerId;
     }
 
     private void findCoordinators() {
@@ -109,6 +124,7 @@ public final class CoordinatorClient {
         Errors error = Errors.forCode(coordinator.errorCode());
         for (WaitingRequest request : takeWaitingRequests(coordinator.key())) {
             if (error == Errors.NONE) {
+                brokers.addBroker(new Node(coordinator.nodeId(), coordinator.host(), coordinator.port()));
                 coordinatorIds.put(coordinator.key(), coordinator.nodeId());
                 request.onCoordinator().accept(coordinator.nodeId());
             } else {
