@@ -8,7 +8,9 @@ import io.sitemirror.worker.config.LinkConfig;
  */
 public final class BudgetSplit {
     private static final double USABLE_FRACTION = 0.985;
-    private static final long MIN_TOTAL_RESERVE = 64_000;
+
+    /** Lease requests and keep-alives take about 4 kB/s per worker; the rest carries handshakes and checkpoints. */
+    private static final long MIN_TOTAL_RESERVE = 128_000;
 
     private BudgetSplit() {}
 

@@ -5,8 +5,8 @@ public enum Priority {
     /** Budget leases, on which all other traffic depends. */
     LEASE(1.0),
     /** Keep-alives and delivery receipts. */
-    RECEIPT(0.75),
-    CONTROL(0.6),
+    RECEIPT(0.9),
+    CONTROL(0.8),
     DATA(0.4);
 
     private final double reserveFraction;
