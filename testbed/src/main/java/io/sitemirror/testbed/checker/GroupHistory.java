@@ -17,6 +17,9 @@ public final class GroupHistory {
     private static final int MAX_OBSERVATION_INTERVAL_MS = 1_000;
     private static final int IDLE_OBSERVATION_INTERVAL_MS = 6_000;
 
+    /** An observation just below the bound of P5 keeps the interval between observations from causing a violation. */
+    private static final int LAST_OBSERVATION_AGE_MS = HistoryChecker.MAX_CHECKPOINT_AGE_MS - 150;
+
     private final RunState run;
     private final String groupId;
     private final List<PartitionHistory> partitions;
@@ -114,6 +117,8 @@ public final class GroupHistory {
                         recent && position.isOnlyLastCommitPending(target)
                                 ? MIN_OBSERVATION_INTERVAL_MS
                                 : MAX_OBSERVATION_INTERVAL_MS);
+                int remainingMs = LAST_OBSERVATION_AGE_MS - position.getAgeMs(target, connectedSinceMs, nowMs);
+                intervalMs = remainingMs > 0 ? Math.min(intervalMs, remainingMs) : intervalMs;
             }
         }
         nextObservationsMs.set(target, nowMs + intervalMs);

@@ -151,6 +151,12 @@ final class PositionHistory {
                 && observedOffsets[site] < partition.getReadOffset(site);
     }
 
+    /** Returns the age that the last observed position at {@code site} has at {@code nowMs}. */
+    int getAgeMs(int site, int connectedSinceMs, int nowMs) {
+        Commit commit = findFirstCommitAbove(observedCounts[site]);
+        return commit == null ? 0 : Math.max(0, nowMs - getAgeStartMs(commit, site, observedCounts[site], connectedSinceMs));
+    }
+
     /** Counts the commits that never arrived at {@code site}, with their current age. */
     void finish(int site, int connectedSinceMs, int nowMs) {
         checkAge(site, observedCounts[site], connectedSinceMs, nowMs);

@@ -33,6 +33,22 @@ class PositionPromisesTest {
     }
 
     @Test
+    void observesAStalePositionOnceMoreJustBelowTheBound() {
+        history.commitPosition(5);
+        int commitMs = history.nowMs;
+        history.nowMs += 9_200;
+        history.observeTranslations(2);
+        assertThat(history.group.isObservationDue(EAST, commitMs + 9_849)).isFalse();
+        assertThat(history.group.isObservationDue(EAST, commitMs + 9_850)).isTrue();
+
+        history.nowMs = commitMs + 9_850;
+        history.observeTranslations(2);
+        history.nowMs = commitMs + 10_001;
+        history.observeTranslations(5);
+        assertThat(history.finishRun()).containsOnlyKeys(ViolationKind.CHECKPOINT_TOO_OLD);
+    }
+
+    @Test
     void measuresAgeFromTheOldestUntranslatedCommit() {
         history.commitPosition(5);
         history.nowMs += 9_000;
