@@ -142,8 +142,7 @@ public final class ChaosCommand implements Callable<Integer> {
         report.putFinal("convergence_max_s", convergenceSeconds::getMax);
         report.putFinal("system_load_average_mean", loadAverages::getAverage);
         report.putFinal("system_load_average_max", loadAverages::getMax);
-        FaultPlan plan = new FaultPlan(
-                options.getLoad().getSeed(), kinds, getFaultCount(), faultCount > 0);
+        FaultPlan plan = new FaultPlan(options.getLoad().getSeed(), kinds, getFaultCount(), faultCount > 0);
         for (List<List<Fault>> round = plan.planRound(); !round.isEmpty(); round = plan.planRound()) {
             MeasurementWindow window = checker.startWindow();
             double seconds = runner.runRound(round) / 1e3;

@@ -154,7 +154,9 @@ final class PositionHistory {
     /** Returns the age that the last observed position at {@code site} has at {@code nowMs}. */
     int getAgeMs(int site, int connectedSinceMs, int nowMs) {
         Commit commit = findFirstCommitAbove(observedCounts[site]);
-        return commit == null ? 0 : Math.max(0, nowMs - getAgeStartMs(commit, site, observedCounts[site], connectedSinceMs));
+        return commit == null
+                ? 0
+                : Math.max(0, nowMs - getAgeStartMs(commit, site, observedCounts[site], connectedSinceMs));
     }
 
     /** Counts the commits that never arrived at {@code site}, with their current age. */

@@ -23,16 +23,20 @@ record ClassArchives(TestbedOptions options, TestbedDirectory directory) {
     }
 
     private void createArchive(Node node) {
-        new ProcessTable(directory).findProcess(node).ifPresent(process -> Io.runUnchecked(() -> new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
-                        Long.toString(process.pid()),
-                        "VM.cds",
-                        "static_dump",
-                        "../" + getArchiveFile(node).getFileName())
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.getLogFile(node).toFile()))
-                .start()
-                .waitFor()));
+        new ProcessTable(directory)
+                .findProcess(node)
+                .ifPresent(process -> Io.runUnchecked(() -> new ProcessBuilder(
+                                Path.of(System.getProperty("java.home"), "bin", "jcmd")
+                                        .toString(),
+                                Long.toString(process.pid()),
+                                "VM.cds",
+                                "static_dump",
+                                "../" + getArchiveFile(node).getFileName())
+                        .redirectErrorStream(true)
+                        .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                                directory.getLogFile(node).toFile()))
+                        .start()
+                        .waitFor()));
     }
 
     private Path getArchiveFile(Node node) {

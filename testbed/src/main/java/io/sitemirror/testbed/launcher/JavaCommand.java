@@ -7,7 +7,12 @@ import java.util.stream.Stream;
 /** A program to run on this JVM's Java installation. */
 record JavaCommand(List<String> jvmOptions, String classpath, String mainClass, List<String> arguments) {
     /** Trades peak speed for start-up time and memory; see journal/testbed-start-up.md. */
-    static final List<String> FAST_START_OPTIONS = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms64m", "-XX:+UnlockDiagnosticVMOptions", "-XX:-BytecodeVerificationRemote");
+    static final List<String> FAST_START_OPTIONS = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:+UseSerialGC",
+            "-Xms64m",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-BytecodeVerificationRemote");
 
     /** Returns a command for a broker or MirrorMaker 2, which log through slf4j-simple. */
     static JavaCommand forKafka(

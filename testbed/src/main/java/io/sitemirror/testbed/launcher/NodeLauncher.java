@@ -1,6 +1,5 @@
 package io.sitemirror.testbed.launcher;
 
-import java.util.ArrayList;
 import io.sitemirror.testbed.shaper.ShaperConfig;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -51,11 +51,7 @@ final class NodeLauncher implements AutoCloseable {
         requireOpen(node);
         List<String> jvmOptions = new ArrayList<>(new ClassArchives(options, directory).getJvmOptions(node));
         jvmOptions.addAll(options.jvmOptions().getOrDefault(node.role(), List.of()));
-        processes.startProcess(
-                node,
-                () -> getProgram(node)
-                        .prepareCommand(node)
-                        .toCommandLine(jvmOptions));
+        processes.startProcess(node, () -> getProgram(node).prepareCommand(node).toCommandLine(jvmOptions));
     }
 
     void waitUntilListening(List<Node> nodes) {

@@ -71,7 +71,8 @@ final class GroupPopulation {
     /** Starts the lightweight groups' commits, and the observation of all groups, at {@code site}. */
     void startAt(int site) {
         SiteClients clients = sites.get(site);
-        PositionObserver observer = new PositionObserver(context, site, clients.groupOffsets(), new LogEndChecker(context.clock, site, clients.eventLoop()));
+        PositionObserver observer = new PositionObserver(
+                context, site, clients.groupOffsets(), new LogEndChecker(context.clock, site, clients.eventLoop()));
         clients.eventLoop().execute(() -> {
             clients.eventLoop().scheduleRepeatedly(COMMIT_TICK, new CommitTimer(site));
             clients.eventLoop().scheduleRepeatedly(OBSERVATION_TICK, observer::fetchDuePositions);

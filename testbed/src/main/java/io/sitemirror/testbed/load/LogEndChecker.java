@@ -88,8 +88,10 @@ final class LogEndChecker {
                         .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(partitions)),
                 (ListOffsetsResponse response) -> {
                     Map<TopicPartition, ListOffsetsPartitionResponse> results = new HashMap<>();
-                    response.topics().forEach(topic -> topic.partitions()
-                            .forEach(result -> results.put(new TopicPartition(topic.name(), result.partitionIndex()), result)));
+                    response.topics()
+                            .forEach(topic -> topic.partitions()
+                                    .forEach(result -> results.put(
+                                            new TopicPartition(topic.name(), result.partitionIndex()), result)));
                     addResponses(checks, results);
                 },
                 failure -> addResponses(checks, Map.of()));
@@ -107,7 +109,8 @@ final class LogEndChecker {
             check.query()
                     .getEndOffset(check.position())
                     .ifPresentOrElse(
-                            endOffset -> check.partition().checkPositionWithinLog(site, check.position(), endOffset, clock.getTimeMs()),
+                            endOffset -> check.partition()
+                                    .checkPositionWithinLog(site, check.position(), endOffset, clock.getTimeMs()),
                             () -> scheduleRetry(check));
         }
     }

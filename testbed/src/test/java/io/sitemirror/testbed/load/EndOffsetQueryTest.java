@@ -21,12 +21,14 @@ class EndOffsetQueryTest {
 
     @Test
     void ignoresADeposedLeader() {
-        assertThat(runAttempt(createResponse(5, 310), FOLLOWER, createResponse(4, 255))).hasValue(310);
+        assertThat(runAttempt(createResponse(5, 310), FOLLOWER, createResponse(4, 255)))
+                .hasValue(310);
     }
 
     @Test
     void repeatsTheRequestsIfOnlyADeposedLeaderMayHaveAnswered() {
-        assertThat(runAttempt(createResponse(4, 255), createError(Errors.OFFSET_NOT_AVAILABLE), FOLLOWER)).isEmpty();
+        assertThat(runAttempt(createResponse(4, 255), createError(Errors.OFFSET_NOT_AVAILABLE), FOLLOWER))
+                .isEmpty();
         assertThat(runAttempt(FOLLOWER, createResponse(5, 290), FOLLOWER)).hasValue(290);
     }
 

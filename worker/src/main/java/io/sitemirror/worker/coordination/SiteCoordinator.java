@@ -22,6 +22,7 @@ final class SiteCoordinator {
     private final ObservableValue<Map<String, SiteAssignment>> assignments;
     private final GroupMember member;
     private final FailureDetector failureDetector;
+    private final MemberLookup memberLookup;
     private final ClusterIdVerifier verifier;
     private final Announcer heartbeatAnnouncer;
     private final Announcer directoryAnnouncer;
@@ -42,6 +43,7 @@ final class SiteCoordinator {
         this.assignments = assignments;
         member = new GroupMember(context, identity, protocol, this::onMemberChange);
         failureDetector = new FailureDetector(context, member, protocol, this::adoptRemoteSites);
+        memberLookup = new MemberLookup(member, protocol, failureDetector::setWorkers);
         verifier = new ClusterIdVerifier(context, registry, identity.clusterId());
         heartbeatAnnouncer = new Announcer(context, Service.HEARTBEAT);
         directoryAnnouncer = new Announcer(context, Service.DIRECTORY);
@@ -56,6 +58,7 @@ final class SiteCoordinator {
     void stop(Runnable onDone) {
         tickTimer.cancel();
         configSubscription.cancel();
+        memberLookup.stop();
         failureDetector.setWorkers(List.of());
         remoteSites.values().forEach(RemoteSiteTracker::close);
         member.leaveGroup(onDone);
@@ -64,6 +67,7 @@ final class SiteCoordinator {
     private void onTick() {
         member.checkCapacity();
         member.sendHeartbeat();
+        memberLookup.onTick();
         failureDetector.onTick();
         remoteSites.values().forEach(tracker -> tracker.onTick(configDigests));
         announceState();

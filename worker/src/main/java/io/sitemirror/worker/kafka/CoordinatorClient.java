@@ -1,10 +1,6 @@
 package io.sitemirror.worker.kafka;
 
 import io.sitemirror.client.ClampedPosition;
-import org.apache.kafka.common.Cluster;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.internals.Topic;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,7 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.protocol.Errors;
@@ -91,7 +91,8 @@ public final class CoordinatorClient {
         Cluster cluster = brokers.getMetadata().fetch();
         Integer partitionCount = cluster.partitionCountForTopic(Topic.GROUP_METADATA_TOPIC_NAME);
         Node expected = type == CoordinatorType.GROUP && partitionCount != null
-                ? cluster.leaderFor(new TopicPartition(Topic.GROUP_METADATA_TOPIC_NAME, ClampedPosition.getGroupPartition(key, partitionCount)))
+                ? cluster.leaderFor(new TopicPartition(
+                        Topic.GROUP_METADATA_TOPIC_NAME, ClampedPosition.getGroupPartition(key, partitionCount)))
                 : cluster.nodeById(brokerId);
         return expected == null || expected.id() != brokerId;
     }

@@ -272,6 +272,11 @@ final class SimulatedGroupCoordinator {
         }
 
         @Override
+        public void listMembers(Consumer<List<String>> onSuccess, Consumer<KafkaException> onFailure) {
+            sendRequest(REQUEST_TIMEOUT, onSuccess, onFailure, reply -> reply.onSuccess().accept(List.copyOf(members.keySet())));
+        }
+
+        @Override
         public void removeMember(
                 String instanceId, String reason, Runnable onSuccess, Consumer<KafkaException> onFailure) {
             sendRequest(REQUEST_TIMEOUT, unused -> onSuccess.run(), onFailure, reply -> {

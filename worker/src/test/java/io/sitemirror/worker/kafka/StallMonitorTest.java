@@ -116,7 +116,8 @@ class StallMonitorTest {
     }
 
     private void updateMetadata(int brokerCount) {
-        metadata.updateWithCurrentRequestVersion(RequestTestUtils.metadataUpdateWith(brokerCount, Map.of()), false, time.milliseconds());
+        metadata.updateWithCurrentRequestVersion(
+                RequestTestUtils.metadataUpdateWith(brokerCount, Map.of()), false, time.milliseconds());
     }
 
     private void advanceTime(int durationMs) {

@@ -1,13 +1,18 @@
 package io.sitemirror.worker.kafka.membership;
 
+import org.apache.kafka.common.requests.DescribeGroupsResponse;
 import io.sitemirror.worker.kafka.CoordinatorClient;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
@@ -15,6 +20,7 @@ import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.HeartbeatRequest;
 import org.apache.kafka.common.requests.HeartbeatResponse;
@@ -118,6 +124,24 @@ public final class BrokerGroupProtocol implements GroupProtocol {
                 new HeartbeatRequest.Builder(data),
                 REQUEST_TIMEOUT_MS,
                 (HeartbeatResponse response) -> completeRequest(response.error(), onSuccess, onFailure),
+                onFailure);
+    }
+
+    @Override
+    public void listMembers(Consumer<List<String>> onSuccess, Consumer<KafkaException> onFailure) {
+        coordinators.send(
+                groupId,
+                HEARTBEAT_CONNECTION_INDEX,
+                new DescribeGroupsRequest.Builder(new DescribeGroupsRequestData().setGroups(List.of(groupId))),
+                REQUEST_TIMEOUT_MS,
+                (DescribeGroupsResponse response) -> {
+                    DescribedGroup group = response.data().groups().get(0);
+                    List<String> instanceIds = group.members().stream()
+                            .map(DescribedGroupMember::groupInstanceId)
+                            .filter(Objects::nonNull)
+                            .toList();
+                    completeRequest(Errors.forCode(group.errorCode()), () -> onSuccess.accept(instanceIds), onFailure);
+                },
                 onFailure);
     }
 

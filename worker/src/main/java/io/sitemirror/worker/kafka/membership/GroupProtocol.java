@@ -1,6 +1,7 @@
 package io.sitemirror.worker.kafka.membership;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
@@ -33,6 +34,9 @@ public interface GroupProtocol {
             Consumer<KafkaException> onFailure);
 
     void sendHeartbeat(String memberId, int generation, Runnable onSuccess, Consumer<KafkaException> onFailure);
+
+    /** Lists the instance IDs of the group's static members. */
+    void listMembers(Consumer<List<String>> onSuccess, Consumer<KafkaException> onFailure);
 
     /** Removes the member with {@code instanceId}, which starts a rebalance. Succeeds also if there is none. */
     void removeMember(String instanceId, String reason, Runnable onSuccess, Consumer<KafkaException> onFailure);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.util.List;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.membership.GroupProtocol.JoinResult;
@@ -52,6 +53,7 @@ class BrokerGroupProtocolIT {
     void removalByInstanceIdIsIdempotent() {
         JoinResult member = joinGroup(GroupProtocol.NO_MEMBER_ID, 1);
         sendHeartbeat(member);
+        assertThat(this.<List<String>>sendRequest(protocol::listMembers)).containsExactly("[::1]:7400");
         for (int attempt = 0; attempt < 2; attempt++) {
             sendRequest((onSuccess, onFailure) ->
                     protocol.removeMember("[::1]:7400", "test", () -> onSuccess.accept(true), onFailure));
