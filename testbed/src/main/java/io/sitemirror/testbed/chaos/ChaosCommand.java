@@ -118,6 +118,9 @@ public final class ChaosCommand implements Callable<Integer> {
         report.putFinal("checkpoint_age_max_s", () -> wholeRun.getMaxCheckpointAgeMs() / 1e3);
         report.putFinal("outstanding_count", () -> (double) checker.countOutstanding());
         experiment.startLoad(WARM_UP, report);
+        // A group whose site goes dark before its first checkpoint has no position. A late one still violates P5.
+        experiment.waitUntil(
+                "every group has its first positions", FaultContext.STEP_TIMEOUT, checker::hasAllPositions);
         if (getFaultCount() >= MIN_FAULT_COUNT_FOR_ARCHIVES) {
             experiment.printStep("Creating class-data sharing archives");
             experiment.getTestbed().createClassArchives();

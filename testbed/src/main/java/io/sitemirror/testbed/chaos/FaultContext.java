@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 
 /** What the steps of one fault share. */
 final class FaultContext {
-    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
+    static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
 
     final Experiment experiment;
     final Testbed testbed;

@@ -1,7 +1,9 @@
 package io.sitemirror.testbed.checker;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 
 /**
  * What one consumer group committed and received, and its positions at the other sites.
@@ -152,6 +154,13 @@ public final class GroupHistory {
         }
         receivedCounts[partitionIndex] = Math.max(expectedCount, countAfter);
         return countAfter;
+    }
+
+    /** Returns whether every other site has shown a position for each partition. */
+    synchronized boolean hasAllPositions() {
+        return IntStream.range(0, run.sites.size())
+                .filter(target -> target != site)
+                .allMatch(target -> Arrays.stream(positions).allMatch(position -> position.hasPosition(target)));
     }
 
     /** Returns how many positions and records must still arrive before {@link #finish} can succeed. */

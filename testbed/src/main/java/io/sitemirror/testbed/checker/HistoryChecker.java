@@ -171,6 +171,11 @@ public final class HistoryChecker {
         return new LagSample(nowMs, backlog, maxLagMs, (int) run.recentCheckpointAgeMs.getThenReset());
     }
 
+    /** Returns whether every group has a position for each of its partitions at every other site. */
+    public boolean hasAllPositions() {
+        return groups.stream().allMatch(GroupHistory::hasAllPositions);
+    }
+
     /** Returns how many records and positions have not arrived everywhere. */
     public long countOutstanding() {
         return partitions.stream().mapToLong(PartitionHistory::countOutstanding).sum()

@@ -140,6 +140,10 @@ final class PositionHistory {
         }
     }
 
+    boolean hasPosition(int site) {
+        return observedOffsets[site] != ABSENT;
+    }
+
     /** Returns whether {@code site} has not shown the latest acknowledged commit. */
     boolean isPending(int site) {
         return findFirstCommitAbove(observedCounts[site]) != null;

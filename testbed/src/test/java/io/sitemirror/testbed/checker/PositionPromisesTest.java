@@ -23,6 +23,17 @@ class PositionPromisesTest {
     }
 
     @Test
+    void hasAllPositionsOnlyOnceEveryTargetHasShownOne() {
+        ScriptedHistory newHistory = new ScriptedHistory(false);
+        newHistory.writeAndCopyRecords(2);
+        newHistory.commitPosition(2);
+        newHistory.observeOffset(EAST, COPY_START + 2);
+        assertThat(newHistory.checker.hasAllPositions()).isFalse();
+        newHistory.observeOffset(HARBOR, COPY_START + 2);
+        assertThat(newHistory.checker.hasAllPositions()).isTrue();
+    }
+
+    @Test
     void acceptsAgeAtTheBound() {
         history.commitPosition(5);
         history.nowMs += 10_000;

@@ -273,7 +273,11 @@ final class SimulatedGroupCoordinator {
 
         @Override
         public void listMembers(Consumer<List<String>> onSuccess, Consumer<KafkaException> onFailure) {
-            sendRequest(REQUEST_TIMEOUT, onSuccess, onFailure, reply -> reply.onSuccess().accept(List.copyOf(members.keySet())));
+            sendRequest(
+                    REQUEST_TIMEOUT,
+                    onSuccess,
+                    onFailure,
+                    reply -> reply.onSuccess().accept(List.copyOf(members.keySet())));
         }
 
         @Override

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.kafka.membership;
 
-import org.apache.kafka.common.requests.DescribeGroupsResponse;
 import io.sitemirror.worker.kafka.CoordinatorClient;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.nio.ByteBuffer;
@@ -21,6 +20,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeGroupsRequest;
+import org.apache.kafka.common.requests.DescribeGroupsResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.HeartbeatRequest;
 import org.apache.kafka.common.requests.HeartbeatResponse;
