@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** The streams that one origin worker serves. Each new connection subscribes them at their current positions. */
 final class FeedChannel implements ConnectionHandler {
     private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofSeconds(10);
-    private static final String UNREACHABLE = "origin_worker_unreachable";
+    /** Longer than a failed worker keeps its shards, and than connections take to return after an outage of the link. */
+private static final long STABLE_STATE_NANOS = Duration.ofSeconds(5).toNanos();
+
+private static final String UNREACHABLE = "origin_worker_unreachable";
     private static final String UNREADABLE = "origin_partitions_unreadable";
     private static final String OPEN_TRANSACTION = "origin_transactions_open";
 
@@ -32,7 +35,9 @@ final class FeedChannel implements ConnectionHandler {
     private final ReconnectingConnection connection;
     private final Cancellable silenceTimer;
     private @Nullable FeedSession session;
-    private boolean messageReceived;
+    private long stateChangeNanos;
+private boolean everUsed;
+private boolean messageReceived;
 
     FeedChannel(
             String site,
@@ -45,16 +50,19 @@ final class FeedChannel implements ConnectionHandler {
         this.scheduler = scheduler;
         this.creditPool = creditPool;
         this.problems = problems;
-        subject = site + " " + address;
+        subject = site + " " + address; stateChangeNanos = scheduler.getNanoTime();
         connection = new ReconnectingConnection(transport, scheduler, site, () -> address, Service.RECORDS, this);
         silenceTimer = scheduler.scheduleRepeatedly(SILENCE_CHECK_INTERVAL, this::checkSilence);
     }
 
-    void addStream(InboundStream stream) {
+    boolean isStablyConnected() { return connection.isOpen() && scheduler.getNanoTime() - stateChangeNanos >= STABLE_STATE_NANOS; }
+
+boolean isUnreachable() { return !connection.isOpen() && scheduler.getNanoTime() - stateChangeNanos >= STABLE_STATE_NANOS; }
+
+void addStream(InboundStream stream) { everUsed = true;
         streams.add(stream);
         if (session != null) {
-            session.addStream(stream);
-        }
+            session.addStream(stream); } else if (connection.isOpen()) { startSession(); }
     }
 
     void removeStream(InboundStream stream) {
@@ -70,9 +78,9 @@ final class FeedChannel implements ConnectionHandler {
     }
 
     @Override
-    public void onOpen() {
-        session = new FeedSession(connection, scheduler, creditPool, this::reportOriginProblems);
-        streams.forEach(session::addStream);
+    public void onOpen() { stateChangeNanos = scheduler.getNanoTime();
+        // A session holds credit and memory, which a channel that was only dialed in advance does not need.
+if (everUsed) { startSession(); }
     }
 
     @Override
@@ -87,11 +95,13 @@ final class FeedChannel implements ConnectionHandler {
     }
 
     @Override
-    public void onClose(Throwable cause) {
+    public void onClose(Throwable cause) { stateChangeNanos = scheduler.getNanoTime();
         endSession();
     }
 
-    private void endSession() {
+    private void startSession() { session = new FeedSession(connection, scheduler, creditPool, this::reportOriginProblems); streams.forEach(session::addStream); }
+
+private void endSession() {
         if (session != null) {
             streams.forEach(InboundStream::leaveSession);
             session.close();
@@ -101,8 +111,7 @@ final class FeedChannel implements ConnectionHandler {
     }
 
     private void checkSilence() {
-        if (!messageReceived) {
-            Throwable failure = connection.getLastFailure();
+        if (everUsed && !messageReceived) { Throwable failure = connection.getLastFailure();
             problems.report(
                     UNREACHABLE,
                     subject,

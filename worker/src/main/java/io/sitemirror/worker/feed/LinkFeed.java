@@ -20,24 +20,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes each subscription to the origin worker that serves its shard, and moves it when that worker changes. */
 public final class LinkFeed implements OriginFeed, AutoCloseable {
-    private record OriginWorker(String site, WorkerInfo worker) {}
+    
 
     private final Set<InboundStream> streams = new LinkedHashSet<>();
-    private final Map<OriginWorker, FeedChannel> channels = new LinkedHashMap<>();
+    
     private final String site;
     private final Scheduler scheduler;
-    private final Transport transport;
-    private final ProblemRegistry problems;
+    private final FeedRouter router;
     private final CreditPool creditPool;
     private Cancellable assignmentSubscription = () -> {};
-    private Map<String, SiteAssignment> assignments = Map.of();
+    
 
     private LinkFeed(String site, Scheduler scheduler, Transport transport, ProblemRegistry problems) {
         this.site = site;
         this.scheduler = scheduler;
-        this.transport = transport;
-        this.problems = problems;
+        
         creditPool = new CreditPool(scheduler);
+router = new FeedRouter(site, scheduler, streams, (origin, address) -> new FeedChannel(origin, address, scheduler, transport, creditPool, problems));
     }
 
     /** Creates the feed of a worker of {@code site}. Any thread may call this method. */
@@ -48,7 +47,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
             ObservableValue<Map<String, SiteAssignment>> assignments,
             ProblemRegistry problems) {
         LinkFeed feed = new LinkFeed(site, scheduler, transport, problems);
-        feed.assignmentSubscription = assignments.subscribe(scheduler, feed::applyAssignments);
+        feed.assignmentSubscription = assignments.subscribe(scheduler, feed.router::setAssignments);
         return feed;
     }
 
@@ -68,7 +67,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
     @Override
     public void close() {
         assignmentSubscription.cancel();
-        scheduler.execute(() -> applyAssignments(Map.of()));
+        scheduler.execute(() -> router.setAssignments(Map.of()));
     }
 
     private InboundStream addStream(
@@ -79,36 +78,9 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         InboundStream stream = new InboundStream(
                 partition, topicId, start, listener, scheduler.getNanoTime(), creditPool, streams::remove);
         streams.add(stream);
-        stream.moveToChannel(findChannel(partition));
+        stream.moveToChannel(router.findChannel(partition));
         return stream;
     }
 
-    private void applyAssignments(Map<String, SiteAssignment> newAssignments) {
-        assignments = newAssignments;
-        streams.forEach(stream -> stream.moveToChannel(findChannel(stream.getPartition())));
-        channels.entrySet().removeIf(entry -> {
-            boolean obsolete = !getSourceOwners(entry.getKey().site())
-                    .contains(entry.getKey().worker());
-            if (obsolete) {
-                entry.getValue().close();
-            }
-            return obsolete;
-        });
-    }
 
-    private List<WorkerInfo> getSourceOwners(String originSite) {
-        SiteAssignment assignment = assignments.get(originSite);
-        return assignment == null ? List.of() : assignment.sourceOwners();
-    }
-
-    private @Nullable FeedChannel findChannel(OriginPartition partition) {
-        List<WorkerInfo> owners = getSourceOwners(partition.site());
-        if (owners.isEmpty()) {
-            return null;
-        }
-        WorkerInfo owner = owners.get(SiteAssignment.getShard(partition.topic(), partition.partition(), owners.size()));
-        return channels.computeIfAbsent(
-                new OriginWorker(partition.site(), owner),
-                key -> new FeedChannel(key.site(), owner.address(), scheduler, transport, creditPool, problems));
-    }
 }
