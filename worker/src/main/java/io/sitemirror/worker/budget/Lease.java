@@ -26,10 +26,10 @@ final class Lease {
     private long grantedRate;
     private double backlogWeight;
 
-    /** The highest generation of the holder's site that the leader had seen when the holder was last a member. */
-    private int memberGeneration = Integer.MAX_VALUE;
+    /** The highest generation of the holder's site that the leader had seen when the holder was last a member, or the maximum. */
+    private int memberGeneration;
 
-    Lease(Connection connection, LeaseRequest request, long nowNanos) {
+    Lease(Connection connection, LeaseRequest request, int memberGeneration, long nowNanos) { this.memberGeneration = memberGeneration;
         this.connection = connection;
         this.request = request;
         requestNanos = nowNanos;
@@ -117,7 +117,11 @@ final class Lease {
         return backlogWeight;
     }
 
-    int getSiteGeneration() {
+    int getOwnerGeneration() { return request.getOwnerGeneration(); }
+
+int getMemberGeneration() { return memberGeneration; }
+
+int getSiteGeneration() {
         return request.getSiteGeneration();
     }
 

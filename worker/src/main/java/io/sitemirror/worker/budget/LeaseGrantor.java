@@ -18,7 +18,7 @@ import java.util.Map;
  * <p>A leader has <em>authority</em> for {@link LeaseTiming#LEASE_NANOS} after the group coordinator confirmed it, or
  * after all workers of the link's sites, as of that confirmation, acknowledged it. A peer's acknowledgement counts once its own coordinator has confirmed it, since an evicted worker may have a replacement that follows a successor. The second proof outlasts a broker
  * failover. No grant outlasts the authority. A successor ends both proofs: its generation ends the first, and the first
- * worker of another site that follows it ends the second.
+ * worker of another site that follows it ends the second. That worker also counts only once its coordinator has confirmed it, since the predecessor does not need an evicted one.
  *
  * <p>While one peer site is dark, the acknowledgements of the other sites are a <em>bridge</em>: for up to {@link LeaseTiming#BRIDGE_NANOS}
  * after the last confirmation, the leader continues each lease at half its rate. A successor grants only the other half until a worker of every peer site follows it,
@@ -44,6 +44,7 @@ final class LeaseGrantor {
     private long confirmedNanos = Long.MIN_VALUE;
     private long lastProofEndNanos = Long.MIN_VALUE;
     private long predecessorEndNanos = Long.MAX_VALUE;
+private long firstRequestNanos = Long.MAX_VALUE;
 
     /** Records that this worker was the leader at {@code timeNanos}. */
     void onLeadershipConfirmed(Map<String, SiteAssignment> assignments, long timeNanos) {
@@ -65,13 +66,11 @@ final class LeaseGrantor {
         checkRange("backlog_bytes", request.getBacklogBytes());
         checkRange("max_rate", request.getMaxRate());
         boolean inbound = link.peers().contains(connection.getPeerSite());
-        if (inbound) {
-            long proofEndNanos = nowNanos + LeaseTiming.LEASE_NANOS + LeaseTiming.CLOCK_MARGIN_NANOS;
+        if (!inbound && !link.site().equals(connection.getPeerSite())) { throw new ProtocolException("site " + connection.getPeerSite() + " is not part of link " + request.getLink()); }
+firstRequestNanos = Math.min(firstRequestNanos, nowNanos);
+if (inbound && request.hasConfirmedGrantTimeNanos() && request.getConfirmedGrantTimeNanos() >= firstRequestNanos) { long proofEndNanos = nowNanos + LeaseTiming.LEASE_NANOS + LeaseTiming.CLOCK_MARGIN_NANOS;
             predecessorEndNanos = Math.min(predecessorEndNanos, proofEndNanos);
             proofEndNanosBySite.putIfAbsent(connection.getPeerSite(), proofEndNanos);
-        } else if (!link.site().equals(connection.getPeerSite())) {
-            throw new ProtocolException(
-                    "site " + connection.getPeerSite() + " is not part of link " + request.getLink());
         }
         LeasePool pool = inbound ? inboundPool : outboundPool;
         pool.recordRequest(connection, request, nowNanos);
@@ -134,14 +133,14 @@ final class LeaseGrantor {
     private long getAuthorityEndNanos(LinkConfig link) {
         long unanimousNanos = Math.min(
                 outboundPool.getUnanimousNanos(List.of(link.site()), confirmedAssignments),
-                inboundPool.getConfirmedNanos(link.peers(), confirmedAssignments));
+                inboundPool.getConfirmedNanos(link.peers(), link.site(), confirmedAssignments));
         return Math.max(confirmedNanos, unanimousNanos) + LeaseTiming.LEASE_NANOS;
     }
 
     private long getBridgeEndNanos(LinkConfig link) {
         // The peer site with the oldest acknowledgement is left out.
         long peerNanos = link.peers().stream()
-                .mapToLong(peer -> inboundPool.getConfirmedNanos(List.of(peer), confirmedAssignments))
+                .mapToLong(peer -> inboundPool.getConfirmedNanos(List.of(peer), link.site(), confirmedAssignments))
                 .sorted()
                 .skip(1)
                 .findFirst()

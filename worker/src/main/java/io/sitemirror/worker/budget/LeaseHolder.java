@@ -89,6 +89,7 @@ final class LeaseHolder implements ConnectionHandler {
                     : null;
         }
         SiteAssignment owner = assignments.get(link.site());
+if (owner != null) { request.setOwnerGeneration(owner.generation()); }
         if (local != null && owner != null && !owner.leader().equals(leader)) {
             closeConnection();
             leader = owner.leader();
@@ -209,7 +210,9 @@ final class LeaseHolder implements ConnectionHandler {
         long grantSession = sessionCount;
         grantConfirmer.requestConfirmation((assignment, confirmedNanos) -> {
             if (grantSession == sessionCount && assignment.generation() == request.getSiteGeneration()) {
-                request.setConfirmedGrantTimeNanos(grant.getGrantTimeNanos());
+                boolean firstConfirmation = !request.hasConfirmedGrantTimeNanos();
+request.setConfirmedGrantTimeNanos(grant.getGrantTimeNanos());
+if (firstConfirmation) { sendRequest(); }
             }
         });
     }

@@ -33,7 +33,14 @@ final class LeasePool {
     private final Map<HolderId, Lease> leases = new LinkedHashMap<>();
     private final Map<HolderId, Lease> inheritedLeases = new HashMap<>();
     private final Map<String, Integer> highestGenerations = new HashMap<>();
-    private Map<String, SiteAssignment> checkedAssignments = Map.of();
+    
+/** Lets the pool recognize an evicted holder whose delayed request recreates its expired lease. */
+private final Map<HolderId, Integer> expiredMemberGenerations = new LinkedHashMap<>() {
+@Override
+protected boolean removeEldestEntry(Map.Entry<HolderId, Integer> eldest) { return size() > MAX_LEASES; }
+};
+
+private Map<String, SiteAssignment> checkedAssignments = Map.of();
     private long unanimousSinceNanos = Long.MAX_VALUE;
     private long returnNanos;
 
@@ -50,7 +57,7 @@ final class LeasePool {
         if (leases.values().stream().allMatch(other -> other.isExpired(nowNanos))) {
             returnNanos = nowNanos;
         }
-        Lease lease = leases.computeIfAbsent(id, key -> new Lease(connection, request, nowNanos));
+        Lease lease = leases.computeIfAbsent(id, key -> new Lease(connection, request, expiredMemberGenerations.getOrDefault(id, Integer.MAX_VALUE), nowNanos));
         lease.onRequest(connection, request, nowNanos);
         return lease;
     }
@@ -68,7 +75,8 @@ final class LeasePool {
             });
         });
 
-        leases.values().removeIf(lease -> lease.isExpired(nowNanos));
+        leases.forEach((id, lease) -> { if (lease.isExpired(nowNanos)) { expiredMemberGenerations.put(id, lease.getMemberGeneration()); } });
+leases.values().removeIf(lease -> lease.isExpired(nowNanos));
     }
 
     /**
@@ -79,9 +87,10 @@ final class LeasePool {
         return getEarliestNanos(sites, assignments, Lease::getAcknowledgedNanos);
     }
 
-    /** Like {@link #getUnanimousNanos}, but no later generation of a site existed at that time. */
-    long getConfirmedNanos(List<String> sites, Map<String, SiteAssignment> assignments) {
-        return getEarliestNanos(sites, assignments, Lease::getConfirmedNanos);
+    /** Like {@link #getUnanimousNanos}, but no later generation of a site existed at that time. A worker that knows another generation of {@code ownerSite} does not count, because it may have followed a successor in between. */
+long getConfirmedNanos(List<String> sites, String ownerSite, Map<String, SiteAssignment> assignments) {
+SiteAssignment owner = assignments.get(ownerSite);
+return getEarliestNanos(sites, assignments, lease -> owner != null && lease.getOwnerGeneration() == owner.generation() ? lease.getConfirmedNanos() : Long.MIN_VALUE);
     }
 
     private long getEarliestNanos(

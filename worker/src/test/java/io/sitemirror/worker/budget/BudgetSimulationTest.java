@@ -1,5 +1,7 @@
 package io.sitemirror.worker.budget;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.sitemirror.worker.budget.SimulatedLink.BUDGET;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,8 +28,12 @@ class BudgetSimulationTest {
         Seeds.runAll(seed -> runSimulation(seed, link -> {}));
     }
 
-    @Test
-    void detectsTheRemovalOfLeaseExpiry() {
+    /** Workers return to a leader that has missed its successor's term; a delayed request recreates an expired lease. */
+@ParameterizedTest
+@ValueSource(longs = {2_529, 90_864, 29_010})
+void passesSeedsWithRareInterleavings(long seed) { runSimulation(seed, link -> {}); }
+
+@Test void detectsTheRemovalOfLeaseExpiry() {
         assertBudgetIsExceeded(link -> link.simulation.scheduleRepeatedly(Duration.ofMillis(20), () -> {
             for (Worker worker : link.workers) {
                 worker.process.execute(() -> worker.pacer.setLease(
