@@ -29,7 +29,8 @@ final class Lease {
     /** The highest generation of the holder's site that the leader had seen when the holder was last a member, or the maximum. */
     private int memberGeneration;
 
-    Lease(Connection connection, LeaseRequest request, int memberGeneration, long nowNanos) { this.memberGeneration = memberGeneration;
+    Lease(Connection connection, LeaseRequest request, int memberGeneration, long nowNanos) {
+        this.memberGeneration = memberGeneration;
         this.connection = connection;
         this.request = request;
         requestNanos = nowNanos;
@@ -117,11 +118,15 @@ final class Lease {
         return backlogWeight;
     }
 
-    int getOwnerGeneration() { return request.getOwnerGeneration(); }
+    int getOwnerGeneration() {
+        return request.getOwnerGeneration();
+    }
 
-int getMemberGeneration() { return memberGeneration; }
+    int getMemberGeneration() {
+        return memberGeneration;
+    }
 
-int getSiteGeneration() {
+    int getSiteGeneration() {
         return request.getSiteGeneration();
     }
 

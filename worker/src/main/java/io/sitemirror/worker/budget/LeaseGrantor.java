@@ -44,7 +44,7 @@ final class LeaseGrantor {
     private long confirmedNanos = Long.MIN_VALUE;
     private long lastProofEndNanos = Long.MIN_VALUE;
     private long predecessorEndNanos = Long.MAX_VALUE;
-private long firstRequestNanos = Long.MAX_VALUE;
+    private long firstRequestNanos = Long.MAX_VALUE;
 
     /** Records that this worker was the leader at {@code timeNanos}. */
     void onLeadershipConfirmed(Map<String, SiteAssignment> assignments, long timeNanos) {
@@ -66,9 +66,15 @@ private long firstRequestNanos = Long.MAX_VALUE;
         checkRange("backlog_bytes", request.getBacklogBytes());
         checkRange("max_rate", request.getMaxRate());
         boolean inbound = link.peers().contains(connection.getPeerSite());
-        if (!inbound && !link.site().equals(connection.getPeerSite())) { throw new ProtocolException("site " + connection.getPeerSite() + " is not part of link " + request.getLink()); }
-firstRequestNanos = Math.min(firstRequestNanos, nowNanos);
-if (inbound && request.hasConfirmedGrantTimeNanos() && request.getConfirmedGrantTimeNanos() >= firstRequestNanos) { long proofEndNanos = nowNanos + LeaseTiming.LEASE_NANOS + LeaseTiming.CLOCK_MARGIN_NANOS;
+        if (!inbound && !link.site().equals(connection.getPeerSite())) {
+            throw new ProtocolException(
+                    "site " + connection.getPeerSite() + " is not part of link " + request.getLink());
+        }
+        firstRequestNanos = Math.min(firstRequestNanos, nowNanos);
+        if (inbound
+                && request.hasConfirmedGrantTimeNanos()
+                && request.getConfirmedGrantTimeNanos() >= firstRequestNanos) {
+            long proofEndNanos = nowNanos + LeaseTiming.LEASE_NANOS + LeaseTiming.CLOCK_MARGIN_NANOS;
             predecessorEndNanos = Math.min(predecessorEndNanos, proofEndNanos);
             proofEndNanosBySite.putIfAbsent(connection.getPeerSite(), proofEndNanos);
         }

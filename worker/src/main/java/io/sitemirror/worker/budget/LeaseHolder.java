@@ -89,7 +89,9 @@ final class LeaseHolder implements ConnectionHandler {
                     : null;
         }
         SiteAssignment owner = assignments.get(link.site());
-if (owner != null) { request.setOwnerGeneration(owner.generation()); }
+        if (owner != null) {
+            request.setOwnerGeneration(owner.generation());
+        }
         if (local != null && owner != null && !owner.leader().equals(leader)) {
             closeConnection();
             leader = owner.leader();
@@ -211,8 +213,10 @@ if (owner != null) { request.setOwnerGeneration(owner.generation()); }
         grantConfirmer.requestConfirmation((assignment, confirmedNanos) -> {
             if (grantSession == sessionCount && assignment.generation() == request.getSiteGeneration()) {
                 boolean firstConfirmation = !request.hasConfirmedGrantTimeNanos();
-request.setConfirmedGrantTimeNanos(grant.getGrantTimeNanos());
-if (firstConfirmation) { sendRequest(); }
+                request.setConfirmedGrantTimeNanos(grant.getGrantTimeNanos());
+                if (firstConfirmation) {
+                    sendRequest();
+                }
             }
         });
     }

@@ -33,14 +33,16 @@ final class LeasePool {
     private final Map<HolderId, Lease> leases = new LinkedHashMap<>();
     private final Map<HolderId, Lease> inheritedLeases = new HashMap<>();
     private final Map<String, Integer> highestGenerations = new HashMap<>();
-    
-/** Lets the pool recognize an evicted holder whose delayed request recreates its expired lease. */
-private final Map<HolderId, Integer> expiredMemberGenerations = new LinkedHashMap<>() {
-@Override
-protected boolean removeEldestEntry(Map.Entry<HolderId, Integer> eldest) { return size() > MAX_LEASES; }
-};
 
-private Map<String, SiteAssignment> checkedAssignments = Map.of();
+    /** Lets the pool recognize an evicted holder whose delayed request recreates its expired lease. */
+    private final Map<HolderId, Integer> expiredMemberGenerations = new LinkedHashMap<>() {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<HolderId, Integer> eldest) {
+            return size() > MAX_LEASES;
+        }
+    };
+
+    private Map<String, SiteAssignment> checkedAssignments = Map.of();
     private long unanimousSinceNanos = Long.MAX_VALUE;
     private long returnNanos;
 
@@ -57,7 +59,10 @@ private Map<String, SiteAssignment> checkedAssignments = Map.of();
         if (leases.values().stream().allMatch(other -> other.isExpired(nowNanos))) {
             returnNanos = nowNanos;
         }
-        Lease lease = leases.computeIfAbsent(id, key -> new Lease(connection, request, expiredMemberGenerations.getOrDefault(id, Integer.MAX_VALUE), nowNanos));
+        Lease lease = leases.computeIfAbsent(
+                id,
+                key -> new Lease(
+                        connection, request, expiredMemberGenerations.getOrDefault(id, Integer.MAX_VALUE), nowNanos));
         lease.onRequest(connection, request, nowNanos);
         return lease;
     }
@@ -75,8 +80,12 @@ private Map<String, SiteAssignment> checkedAssignments = Map.of();
             });
         });
 
-        leases.forEach((id, lease) -> { if (lease.isExpired(nowNanos)) { expiredMemberGenerations.put(id, lease.getMemberGeneration()); } });
-leases.values().removeIf(lease -> lease.isExpired(nowNanos));
+        leases.forEach((id, lease) -> {
+            if (lease.isExpired(nowNanos)) {
+                expiredMemberGenerations.put(id, lease.getMemberGeneration());
+            }
+        });
+        leases.values().removeIf(lease -> lease.isExpired(nowNanos));
     }
 
     /**
@@ -88,9 +97,14 @@ leases.values().removeIf(lease -> lease.isExpired(nowNanos));
     }
 
     /** Like {@link #getUnanimousNanos}, but no later generation of a site existed at that time. A worker that knows another generation of {@code ownerSite} does not count, because it may have followed a successor in between. */
-long getConfirmedNanos(List<String> sites, String ownerSite, Map<String, SiteAssignment> assignments) {
-SiteAssignment owner = assignments.get(ownerSite);
-return getEarliestNanos(sites, assignments, lease -> owner != null && lease.getOwnerGeneration() == owner.generation() ? lease.getConfirmedNanos() : Long.MIN_VALUE);
+    long getConfirmedNanos(List<String> sites, String ownerSite, Map<String, SiteAssignment> assignments) {
+        SiteAssignment owner = assignments.get(ownerSite);
+        return getEarliestNanos(
+                sites,
+                assignments,
+                lease -> owner != null && lease.getOwnerGeneration() == owner.generation()
+                        ? lease.getConfirmedNanos()
+                        : Long.MIN_VALUE);
     }
 
     private long getEarliestNanos(

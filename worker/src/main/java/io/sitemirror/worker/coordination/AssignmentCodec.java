@@ -51,7 +51,8 @@ final class AssignmentCodec {
                 .addAllOrigins(member.origins())
                 .setAssignmentGeneration(member.generation())
                 .setJoinedGeneration(joinedGeneration)
-                .setCapacityPercent(member.capacityPercent());
+                .setCapacityPercent(member.capacityPercent())
+                .setDisconnected(member.disconnected());
         member.ownedShards().forEach((pool, shards) -> message.putOwnedShards(pool, encodeIndexes(shards)));
         return message.build().toByteArray();
     }
@@ -66,7 +67,8 @@ final class AssignmentCodec {
                     Set.copyOf(message.getOriginsList()),
                     message.getAssignmentGeneration(),
                     ownedShards,
-                    message.hasCapacityPercent() ? message.getCapacityPercent() : WarmUp.FULL_CAPACITY_PERCENT);
+                    message.hasCapacityPercent() ? message.getCapacityPercent() : WarmUp.FULL_CAPACITY_PERCENT,
+                    message.getDisconnected());
         } catch (IllegalArgumentException e) {
             throw new IOException("Invalid member metadata: " + e.getMessage(), e);
         }

@@ -92,6 +92,14 @@ final class FailureDetector {
         }
     }
 
+    /** Returns the last heartbeat of each connected peer. */
+    List<Announcement> getHeartbeats() {
+        return peers.values().stream()
+                .filter(peer -> peer.receiver.isConnected())
+                .map(peer -> peer.receiver.getAnnouncement())
+                .toList();
+    }
+
     private void updatePeers() {
         Set<WorkerInfo> obsoleteWorkers = new LinkedHashSet<>(peers.keySet());
         int healthyCount = 0;

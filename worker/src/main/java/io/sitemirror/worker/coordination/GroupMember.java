@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * SYNCING -> STABLE   the assignment names this incarnation and matches its configuration
  * SYNCING -> JOINING  it does not, or the request failed
  * STABLE  -> JOINING  the coordinator reports a rebalance or an eviction, the configured sites changed,
- *                     or this worker has capacity for more shards
+ *                     or this worker has capacity for more shards or has to give them up
  * any     -> LEFT     the worker shuts down
  * </pre>
  *
@@ -67,6 +67,7 @@ final class GroupMember {
     private Set<String> joinedOrigins = Set.of();
     private int evaluatedCapacityPercent;
     private long reachableUntilNanos;
+    private boolean disconnected;
     private boolean heartbeatInFlight;
     private boolean heartbeatOutdated;
     private boolean syncInFlight;
@@ -100,7 +101,8 @@ final class GroupMember {
         joinedOrigins = context.getOtherSites();
         evaluatedCapacityPercent = context.capacityPercent().getAsInt();
         byte[] metadata = AssignmentCodec.encodeMember(
-                Member.of(context.self(), joinedOrigins, assignment).withCapacity(evaluatedCapacityPercent),
+                Member.of(context.self(), joinedOrigins, assignment)
+                        .withCapacity(evaluatedCapacityPercent, disconnected),
                 generation);
         protocol.joinGroup(memberId, metadata, ignoreIfStale(this::onJoined), ignoreIfStale(this::onFailure));
     }
@@ -164,6 +166,20 @@ final class GroupMember {
             if (ShardAssignor.canGainShard(assignment, context.self(), capacityPercent)) {
                 joinGroup();
             }
+        }
+    }
+
+    /** Starts a rebalance if the value has changed. It is ignored during a rebalance, so the caller repeats it. */
+    void setDisconnected(boolean lacksConnections) {
+        boolean newDisconnected =
+                lacksConnections && assignment != null && assignment.workers().size() > 1;
+        if (state == State.STABLE && disconnected != newDisconnected) {
+            LOG.info(
+                    newDisconnected
+                            ? "Giving up all shards, because other workers have connections that this one lacks"
+                            : "Accepting shards again");
+            disconnected = newDisconnected;
+            joinGroup();
         }
     }
 

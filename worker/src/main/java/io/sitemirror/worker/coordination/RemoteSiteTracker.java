@@ -68,6 +68,10 @@ final class RemoteSiteTracker {
         return Optional.ofNullable(assignment);
     }
 
+    boolean isReachable() {
+        return selectSender().isPresent();
+    }
+
     /** Describes the site for {@link #adoptDescription} at other workers. */
     Optional<SiteDescription> createDescription() {
         return getAssignment()

@@ -31,17 +31,19 @@ final class ShardAssignor {
      * @param generation the generation in which it had {@code ownedShards}
      * @param ownedShards shard indexes by pool name
      * @param capacityPercent the percentage of an equal share that it can take over from running workers
+     * @param disconnected the verdict of its {@link ConnectivityMonitor}; it is then eligible only if no other worker is
      */
     record Member(
             WorkerInfo worker,
             Set<String> origins,
             int generation,
             Map<String, List<Integer>> ownedShards,
-            int capacityPercent) {
+            int capacityPercent,
+            boolean disconnected) {
         /** Describes {@code worker} as the owner of what it has in {@code assignment}, at full capacity. */
         static Member of(WorkerInfo worker, Set<String> origins, @Nullable SiteAssignment assignment) {
             if (assignment == null) {
-                return new Member(worker, origins, 0, Map.of(), WarmUp.FULL_CAPACITY_PERCENT);
+                return new Member(worker, origins, 0, Map.of(), WarmUp.FULL_CAPACITY_PERCENT, false);
             }
             Map<String, List<Integer>> ownedShards = new TreeMap<>();
             ShardPools.getOwners(assignment)
@@ -51,11 +53,12 @@ final class ShardAssignor {
                                     .filter(shard -> owners.get(shard).equals(worker))
                                     .boxed()
                                     .toList()));
-            return new Member(worker, origins, assignment.generation(), ownedShards, WarmUp.FULL_CAPACITY_PERCENT);
+            return new Member(
+                    worker, origins, assignment.generation(), ownedShards, WarmUp.FULL_CAPACITY_PERCENT, false);
         }
 
-        Member withCapacity(int percent) {
-            return new Member(worker, origins, generation, ownedShards, percent);
+        Member withCapacity(int percent, boolean isDisconnected) {
+            return new Member(worker, origins, generation, ownedShards, percent, isDisconnected);
         }
     }
 
@@ -107,7 +110,10 @@ final class ShardAssignor {
     }
 
     private void addPool(String name, int shardCount, List<Member> eligibleMembers) {
-        Pool pool = new Pool(name, shardCount, eligibleMembers);
+        List<Member> connectedMembers = eligibleMembers.stream()
+                .filter(member -> !member.disconnected())
+                .toList();
+        Pool pool = new Pool(name, shardCount, connectedMembers.isEmpty() ? eligibleMembers : connectedMembers);
         pool.retainOwnedShards();
         pools.add(pool);
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects one worker's group member, failure detector and directory, and publishes the assignments they know. */
 final class SiteCoordinator {
     private final Map<String, RemoteSiteTracker> remoteSites = new TreeMap<>();
+    private final ConnectivityMonitor connectivity = new ConnectivityMonitor();
     private final WorkerContext context;
     private final SiteIdentity identity;
     private final ObservableValue<Map<String, SiteAssignment>> assignments;
@@ -70,6 +71,8 @@ final class SiteCoordinator {
         memberLookup.onTick();
         failureDetector.onTick();
         remoteSites.values().forEach(tracker -> tracker.onTick(configDigests));
+        connectivity.onTick(remoteSites.keySet(), getReachableSites(), failureDetector.getHeartbeats());
+        member.setDisconnected(connectivity.isDisconnected());
         announceState();
         heartbeatAnnouncer.sendToAll();
     }
@@ -119,6 +122,13 @@ final class SiteCoordinator {
         });
     }
 
+    private List<String> getReachableSites() {
+        return remoteSites.entrySet().stream()
+                .filter(entry -> entry.getValue().isReachable())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     private void publishAssignments() {
         Map<String, SiteAssignment> knownAssignments = new TreeMap<>();
         remoteSites.forEach(
@@ -159,6 +169,7 @@ final class SiteCoordinator {
         }
         heartbeatAnnouncer.publish(announcement
                 .setCoordinatorReachable(member.isCoordinatorReachable())
+                .addAllReachableSites(getReachableSites())
                 .setRebalancing(!member.isStable())
                 .build());
     }

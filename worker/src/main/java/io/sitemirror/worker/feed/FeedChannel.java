@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class FeedChannel implements ConnectionHandler {
     private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofSeconds(10);
     /** Longer than a failed worker keeps its shards, and than connections take to return after an outage of the link. */
-private static final long STABLE_STATE_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long STABLE_STATE_NANOS = Duration.ofSeconds(5).toNanos();
 
-private static final String UNREACHABLE = "origin_worker_unreachable";
+    private static final String UNREACHABLE = "origin_worker_unreachable";
     private static final String UNREADABLE = "origin_partitions_unreadable";
     private static final String OPEN_TRANSACTION = "origin_transactions_open";
 
@@ -36,8 +36,8 @@ private static final String UNREACHABLE = "origin_worker_unreachable";
     private final Cancellable silenceTimer;
     private @Nullable FeedSession session;
     private long stateChangeNanos;
-private boolean everUsed;
-private boolean messageReceived;
+    private boolean everUsed;
+    private boolean messageReceived;
 
     FeedChannel(
             String site,
@@ -50,19 +50,28 @@ private boolean messageReceived;
         this.scheduler = scheduler;
         this.creditPool = creditPool;
         this.problems = problems;
-        subject = site + " " + address; stateChangeNanos = scheduler.getNanoTime();
+        subject = site + " " + address;
+        stateChangeNanos = scheduler.getNanoTime();
         connection = new ReconnectingConnection(transport, scheduler, site, () -> address, Service.RECORDS, this);
         silenceTimer = scheduler.scheduleRepeatedly(SILENCE_CHECK_INTERVAL, this::checkSilence);
     }
 
-    boolean isStablyConnected() { return connection.isOpen() && scheduler.getNanoTime() - stateChangeNanos >= STABLE_STATE_NANOS; }
+    boolean isStablyConnected() {
+        return connection.isOpen() && scheduler.getNanoTime() - stateChangeNanos >= STABLE_STATE_NANOS;
+    }
 
-boolean isUnreachable() { return !connection.isOpen() && scheduler.getNanoTime() - stateChangeNanos >= STABLE_STATE_NANOS; }
+    boolean isUnreachable() {
+        return !connection.isOpen() && scheduler.getNanoTime() - stateChangeNanos >= STABLE_STATE_NANOS;
+    }
 
-void addStream(InboundStream stream) { everUsed = true;
+    void addStream(InboundStream stream) {
+        everUsed = true;
         streams.add(stream);
         if (session != null) {
-            session.addStream(stream); } else if (connection.isOpen()) { startSession(); }
+            session.addStream(stream);
+        } else if (connection.isOpen()) {
+            startSession();
+        }
     }
 
     void removeStream(InboundStream stream) {
@@ -78,9 +87,12 @@ void addStream(InboundStream stream) { everUsed = true;
     }
 
     @Override
-    public void onOpen() { stateChangeNanos = scheduler.getNanoTime();
+    public void onOpen() {
+        stateChangeNanos = scheduler.getNanoTime();
         // A session holds credit and memory, which a channel that was only dialed in advance does not need.
-if (everUsed) { startSession(); }
+        if (everUsed) {
+            startSession();
+        }
     }
 
     @Override
@@ -95,13 +107,17 @@ if (everUsed) { startSession(); }
     }
 
     @Override
-    public void onClose(Throwable cause) { stateChangeNanos = scheduler.getNanoTime();
+    public void onClose(Throwable cause) {
+        stateChangeNanos = scheduler.getNanoTime();
         endSession();
     }
 
-    private void startSession() { session = new FeedSession(connection, scheduler, creditPool, this::reportOriginProblems); streams.forEach(session::addStream); }
+    private void startSession() {
+        session = new FeedSession(connection, scheduler, creditPool, this::reportOriginProblems);
+        streams.forEach(session::addStream);
+    }
 
-private void endSession() {
+    private void endSession() {
         if (session != null) {
             streams.forEach(InboundStream::leaveSession);
             session.close();
@@ -111,7 +127,8 @@ private void endSession() {
     }
 
     private void checkSilence() {
-        if (everUsed && !messageReceived) { Throwable failure = connection.getLastFailure();
+        if (everUsed && !messageReceived) {
+            Throwable failure = connection.getLastFailure();
             problems.report(
                     UNREACHABLE,
                     subject,

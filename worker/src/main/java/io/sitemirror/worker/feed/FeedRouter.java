@@ -1,6 +1,5 @@
 package io.sitemirror.worker.feed;
 
-import java.util.Objects;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.SiteAssignment;
@@ -9,11 +8,11 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -44,7 +43,11 @@ final class FeedRouter {
     private Cancellable substitutionTimer = () -> {};
 
     /** {@code streams} is a live view of all streams. */
-    FeedRouter(String localSite, Scheduler scheduler, Set<InboundStream> streams, BiFunction<String, HostPort, FeedChannel> channelFactory) {
+    FeedRouter(
+            String localSite,
+            Scheduler scheduler,
+            Set<InboundStream> streams,
+            BiFunction<String, HostPort, FeedChannel> channelFactory) {
         this.localSite = localSite;
         this.scheduler = scheduler;
         this.streams = streams;
@@ -69,7 +72,9 @@ final class FeedRouter {
             return null;
         }
         List<WorkerInfo> owners = assignment.sourceOwners();
-        OriginWorker owner = new OriginWorker(partition.site(), owners.get(SiteAssignment.getShard(partition.topic(), partition.partition(), owners.size())));
+        OriginWorker owner = new OriginWorker(
+                partition.site(),
+                owners.get(SiteAssignment.getShard(partition.topic(), partition.partition(), owners.size())));
         usedOwners.add(owner);
         return openChannel(substitutes.getOrDefault(owner, owner));
     }
@@ -107,24 +112,30 @@ final class FeedRouter {
     }
 
     private List<OriginWorker> findUnreachableOwners() {
-        return usedOwners.stream().filter(owner -> openChannel(owner).isUnreachable()).toList();
+        return usedOwners.stream()
+                .filter(owner -> openChannel(owner).isUnreachable())
+                .toList();
     }
 
     private Optional<OriginWorker> findConnectedWorker(String site) {
         return channels.entrySet().stream()
-                .filter(entry -> entry.getKey().site().equals(site) && entry.getValue().isStablyConnected())
+                .filter(entry ->
+                        entry.getKey().site().equals(site) && entry.getValue().isStablyConnected())
                 .map(Map.Entry::getKey)
                 .findFirst();
     }
 
     /** Returns a candidate for the substitute, because a wide site may have no other channel. */
     private OriginWorker getSuccessor(OriginWorker owner) {
-        List<WorkerInfo> workers = Objects.requireNonNull(assignments.get(owner.site())).workers();
+        List<WorkerInfo> workers =
+                Objects.requireNonNull(assignments.get(owner.site())).workers();
         return new OriginWorker(owner.site(), workers.get((workers.indexOf(owner.worker()) + 1) % workers.size()));
     }
 
     /** Returns the channel to {@code target}, which is created if there is none. */
     private FeedChannel openChannel(OriginWorker target) {
-        return channels.computeIfAbsent(target, unused -> channelFactory.apply(target.site(), target.worker().address()));
+        return channels.computeIfAbsent(
+                target,
+                unused -> channelFactory.apply(target.site(), target.worker().address()));
     }
 }

@@ -4,39 +4,37 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.coordination.SiteAssignment;
-import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.Uuid;
-import org.jspecify.annotations.Nullable;
 
 /** Routes each subscription to the origin worker that serves its shard, and moves it when that worker changes. */
 public final class LinkFeed implements OriginFeed, AutoCloseable {
-    
 
     private final Set<InboundStream> streams = new LinkedHashSet<>();
-    
+
     private final String site;
     private final Scheduler scheduler;
     private final FeedRouter router;
     private final CreditPool creditPool;
     private Cancellable assignmentSubscription = () -> {};
-    
 
     private LinkFeed(String site, Scheduler scheduler, Transport transport, ProblemRegistry problems) {
         this.site = site;
         this.scheduler = scheduler;
-        
+
         creditPool = new CreditPool(scheduler);
-router = new FeedRouter(site, scheduler, streams, (origin, address) -> new FeedChannel(origin, address, scheduler, transport, creditPool, problems));
+        router = new FeedRouter(
+                site,
+                scheduler,
+                streams,
+                (origin, address) -> new FeedChannel(origin, address, scheduler, transport, creditPool, problems));
     }
 
     /** Creates the feed of a worker of {@code site}. Any thread may call this method. */
@@ -81,6 +79,4 @@ router = new FeedRouter(site, scheduler, streams, (origin, address) -> new FeedC
         stream.moveToChannel(router.findChannel(partition));
         return stream;
     }
-
-
 }

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.budget;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.sitemirror.worker.budget.SimulatedLink.BUDGET;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +14,8 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random faults and loads. No second may exceed the budget, and a backlog must fill it once the faults have ended. */
 class BudgetSimulationTest {
@@ -29,11 +29,14 @@ class BudgetSimulationTest {
     }
 
     /** Workers return to a leader that has missed its successor's term; a delayed request recreates an expired lease. */
-@ParameterizedTest
-@ValueSource(longs = {2_529, 90_864, 29_010})
-void passesSeedsWithRareInterleavings(long seed) { runSimulation(seed, link -> {}); }
+    @ParameterizedTest
+    @ValueSource(longs = {2_529, 90_864, 29_010})
+    void passesSeedsWithRareInterleavings(long seed) {
+        runSimulation(seed, link -> {});
+    }
 
-@Test void detectsTheRemovalOfLeaseExpiry() {
+    @Test
+    void detectsTheRemovalOfLeaseExpiry() {
         assertBudgetIsExceeded(link -> link.simulation.scheduleRepeatedly(Duration.ofMillis(20), () -> {
             for (Worker worker : link.workers) {
                 worker.process.execute(() -> worker.pacer.setLease(

@@ -149,19 +149,20 @@ class LinkBudgetsTest {
     }
 
     @Test
-void evictedWorkerOfAPeerSiteDoesNotEndTheAuthorityOfTheOldLeader() {
-Worker evicted = link.north.members.get(2);
-link.north.evictMember(evicted);
-startBacklogs();
-link.workers.forEach(worker -> worker.directoryUnreachable = !worker.equals(evicted));
+    void evictedWorkerOfAPeerSiteDoesNotEndTheAuthorityOfTheOldLeader() {
+        Worker evicted = link.north.members.get(2);
+        link.north.evictMember(evicted);
+        startBacklogs();
+        link.workers.forEach(worker -> worker.directoryUnreachable = !worker.equals(evicted));
 
-List.copyOf(link.harbor.members).forEach(link.harbor::evictMember);
-link.harbor.startWorker().data.startBacklog();
+        List.copyOf(link.harbor.members).forEach(link.harbor::evictMember);
+        link.harbor.startWorker().data.startBacklog();
 
-assertThat(link.measureUtilization(link.outboundWire, ofSeconds(10))).isBetween(0.97, 1.0);
-}
+        assertThat(link.measureUtilization(link.outboundWire, ofSeconds(10))).isBetween(0.97, 1.0);
+    }
 
-@Test void staysWithinTheBudgetWhenAllWorkersAreReplacedButKeepRunning() {
+    @Test
+    void staysWithinTheBudgetWhenAllWorkersAreReplacedButKeepRunning() {
         startBacklogs();
         link.workers.forEach(worker -> worker.directoryUnreachable = true);
 

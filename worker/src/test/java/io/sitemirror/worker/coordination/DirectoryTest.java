@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTest {
     private final SimulatedDeployment deployment = new SimulatedDeployment(2);
@@ -104,6 +106,45 @@ class DirectoryTest {
         north.config.set(TestConfigs.createThreeSites(""));
         deployment.advanceMillis(1_000);
         assertThat(north.getAssignment().sinkOwners()).containsOnlyKeys("east", "harbor");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void workerThatAloneCannotReachASiteGivesUpItsShardsUntilItCan(boolean cutFromLocalPeers) {
+        WorkerInfo isolated = north.getAssignment().leader();
+        deployment.network.cut(isolated.address(), harbor.getAddress(0));
+        if (cutFromLocalPeers) {
+            north.getRunningWorkers().forEach(peer -> deployment.network.cut(isolated.address(), peer.getAddress()));
+        }
+
+        deployment.advanceMillis(25_000);
+        assertThat(ShardPools.getOwners(north.getAssignment()).values()).noneMatch(owners -> owners.contains(isolated));
+
+        deployment.network.healAll();
+        deployment.advanceMillis(25_000);
+        assertThat(north.getAssignment().positionOwners()).contains(isolated);
+    }
+
+    @Test
+    void outageOfTheLinkCausesNoRebalance() {
+        List<SiteAssignment> before = List.of(north.getAssignment(), harbor.getAssignment());
+
+        deployment.network.cut("north", "harbor");
+        deployment.advanceMillis(60_000);
+        deployment.network.healAll();
+        deployment.advanceMillis(60_000);
+
+        assertThat(List.of(north.getAssignment(), harbor.getAssignment())).isEqualTo(before);
+    }
+
+    @Test
+    void workerThatStartsDuringAnOutageLearnsTheOtherSiteFromItsPeers() {
+        deployment.network.cut("north", "harbor");
+
+        north.startWorker(1);
+        deployment.advanceMillis(1_000);
+
+        assertThat(north.getWorker(1).getAssignment("harbor")).isEqualTo(harbor.getAssignment());
     }
 
     private static List<Problem> findProblems(String kind, Site observer) {

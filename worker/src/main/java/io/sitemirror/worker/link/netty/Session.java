@@ -46,7 +46,7 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
     static final int FIRST_FLIGHT_SIZE = 1_800;
 
     private static final String FRAME_DECODER_NAME = "frames";
-private static final long LATE_ANSWER_TICKS = 2;
+    private static final long LATE_ANSWER_TICKS = 2;
     private static final long IDLE_TICKS = Transport.IDLE_TIMEOUT.dividedBy(TICK_INTERVAL);
     private static final long KEEP_ALIVE_TICKS = 3;
     private static final long HANDSHAKE_TICKS = Duration.ofSeconds(10).dividedBy(TICK_INTERVAL);
@@ -254,9 +254,10 @@ private static final long LATE_ANSWER_TICKS = 2;
     private void startHandshake(@Nullable TlsCredentials credentials) {
         channel.write(Unpooled.wrappedBuffer(localPreamble.encode()));
         channel.pipeline().addLast(FRAME_DECODER_NAME, Frames.createDecoder()).addLast(this);
-if (credentials != null) {
-// A client's TLS handler writes as soon as it is added, and this session must see a failure of that write.
-channel.pipeline().addBefore(FRAME_DECODER_NAME, null, credentials.createHandler(client)); }
+        if (credentials != null) {
+            // A client's TLS handler writes as soon as it is added, and this session must see a failure of that write.
+            channel.pipeline().addBefore(FRAME_DECODER_NAME, null, credentials.createHandler(client));
+        }
         sender.requestTransmission();
     }
 
