@@ -78,7 +78,10 @@ public final class CheckpointService implements AutoCloseable {
             BiFunction<KafkaEventLoop, LogReader, OffsetTranslator> translatorFactory) {
         KafkaEventLoop eventLoop = clients.startEventLoop("checkpoints");
         KafkaEventLoop commitLoop = clients.startEventLoop("offset-commits");
-        CheckpointService service = new CheckpointService(eventLoop, commitLoop, admin, internalTopics);
+        for (KafkaEventLoop loop : List.of(eventLoop, commitLoop)) {
+        loop.execute(CheckpointService::raiseThreadPriority);
+    }
+    CheckpointService service = new CheckpointService(eventLoop, commitLoop, admin, internalTopics);
         eventLoop.execute(() -> {
             LogReader logs = new BrokerLogReader(eventLoop, FETCH_INTERVAL);
             ShardContext context = new ShardContext(
@@ -118,6 +121,10 @@ public final class CheckpointService implements AutoCloseable {
         eventLoop.close();
         commitLoop.close();
     }
+
+    /** Positions overtake a backlog on the CPUs too. The JVM ignores this without the options in bin/worker.jvm-options. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    private static void raiseThreadPriority() { Thread.currentThread().setPriority(Thread.MAX_PRIORITY); }
 
     private void createTopics(PositionMirror startedMirror, int shardCount) {
         if (shardCount == 0) {
