@@ -12,7 +12,7 @@ import java.util.Map;
  */
 final class ClampedAdvances {
     private static final long DELAY_PER_GROUP_NANOS = Duration.ofMillis(30).toNanos();
-    private static final long MAX_DELAY_NANOS = Duration.ofMillis(2_500).toNanos();
+    private static final long MAX_DELAY_NANOS = Duration.ofMillis(1_500).toNanos();
 
     private record Batch(long startNanos, List<PositionState> positions) {}
 

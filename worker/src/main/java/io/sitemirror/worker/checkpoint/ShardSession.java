@@ -1,5 +1,6 @@
 package io.sitemirror.worker.checkpoint;
 
+import java.util.Collections;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
@@ -58,15 +59,8 @@ final class ShardSession {
                             producer = identity;
                             Runnable commitMarkers = () -> beginTransaction(() -> addPartitions(
                                     List.of(shard.getStatePartition()), () -> endTransaction(true, onSuccess)));
-                            Runnable retry = () -> fenceShard(onSuccess);
-                            checkEpoch(
-                                    shard.getOffsetsPartition(),
-                                    () -> checkEpoch(
-                                            shard.getStatePartition(),
-                                            () -> checkEpoch(shard.getClampedPartition(), commitMarkers, retry),
-                                            retry),
-                                    retry);
-                        }),
+                            checkEpoch(commitMarkers, () -> fenceShard(onSuccess));
+}),
                         this::fail);
     }
 
@@ -188,17 +182,17 @@ final class ShardSession {
     }
 
     /** A coordinator that lost its log's tail issues used epochs, whose markers are rejected forever or are ambiguous. */
-    private void checkEpoch(TopicPartition partition, Runnable onUnused, Runnable onUsed) {
-        reads.add(context.logs()
-                .findProducerEpochs(
-                        partition,
-                        guardCallback(
-                                epochs -> (epochs.getOrDefault(getProducer().producerId(), -1)
-                                                        < getProducer().epoch()
-                                                ? onUnused
-                                                : onUsed)
-                                        .run()),
-                        this::fail));
+    private void checkEpoch(Runnable onUnused, Runnable onUsed) {
+      List<TopicPartition> partitions = List.of(shard.getOffsetsPartition(), shard.getStatePartition(), shard.getClampedPartition());
+      List<Integer> usedEpochs = new ArrayList<>();
+      for (TopicPartition partition : partitions) {
+        reads.add(context.logs().findProducerEpochs(partition, guardCallback(epochs -> {
+            usedEpochs.add(epochs.getOrDefault(getProducer().producerId(), -1));
+            if (usedEpochs.size() == partitions.size()) {
+                (Collections.max(usedEpochs) < getProducer().epoch() ? onUnused : onUsed).run();
+            }
+        }), this::fail));
+      }
     }
 
     private void addPartitions(List<TopicPartition> partitions, Runnable onSuccess) {
