@@ -205,8 +205,11 @@ final class PositionHistory {
         if (commit == null) {
             return;
         }
-        int ageMs = nowMs - getAgeStartMs(commit, site, recordCount, connectedSinceMs);
-        run.recordPositionAge(ageMs);
+        recordAge(commit, site, recordCount, nowMs - getAgeStartMs(commit, site, recordCount, connectedSinceMs), nowMs);
+    }
+
+    private void recordAge(Commit commit, int site, int recordCount, int ageMs, int nowMs) {
+      run.recordPositionAge(ageMs);
         if (ageMs > MAX_CHECKPOINT_AGE_MS) {
             run.violations.add(
                     ViolationKind.CHECKPOINT_TOO_OLD,
@@ -230,8 +233,10 @@ final class PositionHistory {
         }
         commit.pendingSiteMask &= ~(1 << site);
         int ageMs = nowMs - getAgeStartMs(commit, site, commit.recordCount - 1, connectedSinceMs);
-        if (ageMs >= 0) {
-            for (MeasurementWindow window : run.windows) {
+        if (ageMs > run.maxCheckpointAgeMs.get()) {
+// A later commit can be older than the position, by up to CLAMP_THRESHOLD_MS.
+recordAge(commit, site, observedCounts[site], ageMs, nowMs); }
+if (ageMs >= 0) { for (MeasurementWindow window : run.windows) {
                 window.recordCommitAge(ageMs);
             }
         }
