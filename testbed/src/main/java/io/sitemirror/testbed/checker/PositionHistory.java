@@ -209,7 +209,7 @@ final class PositionHistory {
     }
 
     private void recordAge(Commit commit, int site, int recordCount, int ageMs, int nowMs) {
-      run.recordPositionAge(ageMs);
+        run.recordPositionAge(ageMs);
         if (ageMs > MAX_CHECKPOINT_AGE_MS) {
             run.violations.add(
                     ViolationKind.CHECKPOINT_TOO_OLD,
@@ -234,9 +234,11 @@ final class PositionHistory {
         commit.pendingSiteMask &= ~(1 << site);
         int ageMs = nowMs - getAgeStartMs(commit, site, commit.recordCount - 1, connectedSinceMs);
         if (ageMs > run.maxCheckpointAgeMs.get()) {
-// A later commit can be older than the position, by up to CLAMP_THRESHOLD_MS.
-recordAge(commit, site, observedCounts[site], ageMs, nowMs); }
-if (ageMs >= 0) { for (MeasurementWindow window : run.windows) {
+            // A later commit can be older than the position, by up to CLAMP_THRESHOLD_MS.
+            recordAge(commit, site, observedCounts[site], ageMs, nowMs);
+        }
+        if (ageMs >= 0) {
+            for (MeasurementWindow window : run.windows) {
                 window.recordCommitAge(ageMs);
             }
         }

@@ -79,9 +79,9 @@ public final class CheckpointService implements AutoCloseable {
         KafkaEventLoop eventLoop = clients.startEventLoop("checkpoints");
         KafkaEventLoop commitLoop = clients.startEventLoop("offset-commits");
         for (KafkaEventLoop loop : List.of(eventLoop, commitLoop)) {
-        loop.execute(CheckpointService::raiseThreadPriority);
-    }
-    CheckpointService service = new CheckpointService(eventLoop, commitLoop, admin, internalTopics);
+            loop.execute(CheckpointService::raiseThreadPriority);
+        }
+        CheckpointService service = new CheckpointService(eventLoop, commitLoop, admin, internalTopics);
         eventLoop.execute(() -> {
             LogReader logs = new BrokerLogReader(eventLoop, FETCH_INTERVAL);
             ShardContext context = new ShardContext(
@@ -124,7 +124,9 @@ public final class CheckpointService implements AutoCloseable {
 
     /** Positions overtake a backlog on the CPUs too. The JVM ignores this without the options in bin/worker.jvm-options. */
     @SuppressWarnings("ThreadPriorityCheck")
-    private static void raiseThreadPriority() { Thread.currentThread().setPriority(Thread.MAX_PRIORITY); }
+    private static void raiseThreadPriority() {
+        Thread.currentThread().setPriority(Thread.MAX_PRIORITY);
+    }
 
     private void createTopics(PositionMirror startedMirror, int shardCount) {
         if (shardCount == 0) {

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.checkpoint;
 
-import java.util.Collections;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
@@ -11,6 +10,7 @@ import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +60,7 @@ final class ShardSession {
                             Runnable commitMarkers = () -> beginTransaction(() -> addPartitions(
                                     List.of(shard.getStatePartition()), () -> endTransaction(true, onSuccess)));
                             checkEpoch(commitMarkers, () -> fenceShard(onSuccess));
-}),
+                        }),
                         this::fail);
     }
 
@@ -183,16 +183,21 @@ final class ShardSession {
 
     /** A coordinator that lost its log's tail issues used epochs, whose markers are rejected forever or are ambiguous. */
     private void checkEpoch(Runnable onUnused, Runnable onUsed) {
-      List<TopicPartition> partitions = List.of(shard.getOffsetsPartition(), shard.getStatePartition(), shard.getClampedPartition());
-      List<Integer> usedEpochs = new ArrayList<>();
-      for (TopicPartition partition : partitions) {
-        reads.add(context.logs().findProducerEpochs(partition, guardCallback(epochs -> {
-            usedEpochs.add(epochs.getOrDefault(getProducer().producerId(), -1));
-            if (usedEpochs.size() == partitions.size()) {
-                (Collections.max(usedEpochs) < getProducer().epoch() ? onUnused : onUsed).run();
-            }
-        }), this::fail));
-      }
+        List<TopicPartition> partitions =
+                List.of(shard.getOffsetsPartition(), shard.getStatePartition(), shard.getClampedPartition());
+        List<Integer> usedEpochs = new ArrayList<>();
+        for (TopicPartition partition : partitions) {
+            reads.add(context.logs()
+                    .findProducerEpochs(
+                            partition,
+                            guardCallback(epochs -> {
+                                usedEpochs.add(epochs.getOrDefault(getProducer().producerId(), -1));
+                                if (usedEpochs.size() == partitions.size()) {
+                                    (Collections.max(usedEpochs) < getProducer().epoch() ? onUnused : onUsed).run();
+                                }
+                            }),
+                            this::fail));
+        }
     }
 
     private void addPartitions(List<TopicPartition> partitions, Runnable onSuccess) {
