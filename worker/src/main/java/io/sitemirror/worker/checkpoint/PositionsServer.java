@@ -53,18 +53,15 @@ final class PositionsServer implements Requests.Handler {
             return CompletableFuture.completedFuture(encodeError(
                     "This worker belongs to site " + site + ", but the command's certificate names " + peerSite + "."));
         }
-        Predicate<String> selector;
         try {
-            selector = request.hasGroup()
-                    ? request.getGroup()::equals
-                    : new NamePattern(request.getGroupPattern())::matches;
-        } catch (PatternSyntaxException e) {
-            return CompletableFuture.completedFuture(encodeError("Invalid group pattern: " + e.getDescription()));
-        }
-        return (request.getForwarded()
+            Predicate<String> selector = request.hasGroup() ? request.getGroup()::equals : new GroupSelector(request.getGroupPattern());
+            return (request.getForwarded()
                         ? CompletableFuture.completedFuture(describeGroups(peerSite, request, selector))
                         : forwardRequest(request))
                 .thenApply(PositionsServer::encodeResponse);
+        } catch (PatternSyntaxException e) {
+            return CompletableFuture.completedFuture(encodeError("Invalid group pattern: " + e.getDescription()));
+        }
     }
 
     private PositionsResponse describeGroups(String peerSite, PositionsRequest request, Predicate<String> selector) {

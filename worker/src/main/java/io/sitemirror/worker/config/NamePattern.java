@@ -10,7 +10,7 @@ public final class NamePattern {
         pattern = Pattern.compile(expression, Pattern.DOTALL);
     }
 
-    public boolean matches(String name) {
+    public boolean matches(CharSequence name) {
         return pattern.matcher(name).matches();
     }
 
