@@ -205,6 +205,7 @@
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <argLine>-XX:+UseParallelGC</argLine>
           <includes>
             <!-- The default also matches Test*, and so the integration tests named Testbed*IT. -->
             <include>**/*Test.java</include>
@@ -221,6 +222,8 @@
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <!-- Integration tests run most code only a few times, so the optimizing compiler costs more than it saves. -->
+          <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC</argLine>
         </configuration>
         <executions>
           <execution>

@@ -13,7 +13,9 @@ import io.sitemirror.testbed.launcher.JvmProfile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -24,10 +26,25 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "demo",
         description =
-                "Mirror three local sites through a link outage, a worker crash and a site failure, and check every promise. The default --scale is 0.02.")
+                "Mirror three local sites through a link outage, a worker crash and a site failure, and check every promise. The default --scale is 0.02; below 8 cores, the default load has the same bytes in fewer records.")
 public final class DemoCommand implements Callable<Integer> {
     private static final double DEFAULT_SCALE = 0.02;
     private static final double MAX_SMALL_JVM_SCALE = 0.05;
+
+    private static final int MIN_CORE_COUNT_FOR_DEFAULT_LOAD = 8;
+
+    /** Requests cost the CPU time, and bytes fill the budget; see journal/testbed-start-up.md. */
+    private static final Map<String, Object> SMALL_MACHINE_OPTIONS = Map.of(
+            "--scale",
+            DEFAULT_SCALE,
+            "--record-size",
+            100_000,
+            "--partitions",
+            4,
+            "--groups",
+            18,
+            "--worker-yaml",
+            "replication: {shards: 2}");
 
     @Mixin
     ExperimentOptions options = new ExperimentOptions();
@@ -47,6 +64,7 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException, IOException {
         options.getLoad().setDefaultScale(DEFAULT_SCALE);
+        reduceDefaultLoadOnSmallMachine();
         options.getLoad().validate();
 
         if (options.getWorkerCount() < 2) {
@@ -58,6 +76,16 @@ public final class DemoCommand implements Callable<Integer> {
         JvmProfile profile = scale <= MAX_SMALL_JVM_SCALE ? JvmProfile.SMALL : JvmProfile.BENCHMARK;
         return Experiment.runOnTestbed(options, profile, this::runScenario)
                 .print(spec.commandLine().getOut(), options.isJson());
+    }
+
+    private void reduceDefaultLoadOnSmallMachine() {
+        if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_DEFAULT_LOAD
+                && Stream.concat(SMALL_MACHINE_OPTIONS.keySet().stream(), Stream.of("--rate", "--broker-property"))
+                        .noneMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
+            SMALL_MACHINE_OPTIONS.forEach((name, value) -> spec.findOption(name).setValue(value));
+            options.setTestbedCustomizer(builder -> builder.brokerProperty("offsets.topic.num.partitions", "2")
+                    .brokerProperty("transaction.state.log.num.partitions", "1"));
+        }
     }
 
     private void runScenario(Experiment experiment, Report report) throws InterruptedException {

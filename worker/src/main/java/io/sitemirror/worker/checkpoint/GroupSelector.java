@@ -21,7 +21,8 @@ final class GroupSelector implements Predicate<String> {
 
     @Override
     public boolean test(String name) {
-        remainingReadCount += READS_PER_CHARACTER * name.length() + pattern.toString().length();
+        remainingReadCount +=
+                READS_PER_CHARACTER * name.length() + pattern.toString().length();
         try {
             return pattern.matches(new CountingName(name));
         } catch (StackOverflowError e) {

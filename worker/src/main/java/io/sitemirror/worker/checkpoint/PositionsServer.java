@@ -2,7 +2,6 @@ package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
-import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.Requests;
@@ -54,11 +53,12 @@ final class PositionsServer implements Requests.Handler {
                     "This worker belongs to site " + site + ", but the command's certificate names " + peerSite + "."));
         }
         try {
-            Predicate<String> selector = request.hasGroup() ? request.getGroup()::equals : new GroupSelector(request.getGroupPattern());
+            Predicate<String> selector =
+                    request.hasGroup() ? request.getGroup()::equals : new GroupSelector(request.getGroupPattern());
             return (request.getForwarded()
-                        ? CompletableFuture.completedFuture(describeGroups(peerSite, request, selector))
-                        : forwardRequest(request))
-                .thenApply(PositionsServer::encodeResponse);
+                            ? CompletableFuture.completedFuture(describeGroups(peerSite, request, selector))
+                            : forwardRequest(request))
+                    .thenApply(PositionsServer::encodeResponse);
         } catch (PatternSyntaxException e) {
             return CompletableFuture.completedFuture(encodeError("Invalid group pattern: " + e.getDescription()));
         }

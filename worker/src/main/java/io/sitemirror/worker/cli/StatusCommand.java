@@ -3,6 +3,8 @@ package io.sitemirror.worker.cli;
 import static io.sitemirror.worker.cli.Output.formatCount;
 import static io.sitemirror.worker.cli.Output.formatDuration;
 
+import io.sitemirror.worker.runtime.DaemonThreads;
+import io.sitemirror.worker.status.Json;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.status.Table;
@@ -24,6 +26,9 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        // Jackson's start-up is a fifth of the command's time, and can overlap with that of TLS.
+        DaemonThreads.createThread("json-start-up", () -> Json.prepareDecoder(SiteStatus.class))
+                .start();
         try (WorkerClient workers = new WorkerClient(options.loadSite())) {
             SiteStatus status = workers.fetchStatus();
             output.printReport(status, () -> printStatus(status));

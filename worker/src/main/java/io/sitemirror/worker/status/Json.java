@@ -23,6 +23,11 @@ public final class Json {
         }
     }
 
+    /** Builds and caches the deserializer of {@code type}. */
+    public static void prepareDecoder(Class<?> type) {
+        MAPPER.readerFor(type);
+    }
+
     public static <T> T decode(byte[] json, Class<T> type) throws IOException {
         return MAPPER.readValue(json, type);
     }

@@ -12,7 +12,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class GroupSelectorTest {
     @Test
     void matchesManyGroupsWithAnOrdinaryPattern() {
-        assertThat(IntStream.range(0, 200_000).mapToObj(index -> "billing-consumer-" + index).filter(new GroupSelector(".*-.*-.*999")).count())
+        assertThat(IntStream.range(0, 200_000)
+                        .mapToObj(index -> "billing-consumer-" + index)
+                        .filter(new GroupSelector(".*-.*-.*999"))
+                        .count())
                 .isEqualTo(200);
     }
 

@@ -32,7 +32,12 @@ public class PositionMessageFuzzTest extends PositionScenario {
             @NotNull @WithSize(max = 4) List<@NotNull Row> rows,
             CheckpointUpdate additionalFields,
             @NotNull @WithSize(max = 4) List<@NotNull CheckpointRequest> requests,
-            @NotNull PositionsRequest query) {
+            @NotNull String groupPattern,
+            boolean resolvesConflict) {
+        PositionsRequest query = PositionsRequest.newBuilder()
+                .setGroupPattern(groupPattern)
+                .addAllResolveGroups(resolvesConflict ? List.of(GROUP) : List.of())
+                .build();
         PositionMessageFuzzTest scenario = new PositionMessageFuzzTest();
         scenario.startGroupAtNorth();
         scenario.injectUpdate(
