@@ -1,24 +1,50 @@
 # The baseline
 
-The `baseline` tag is reserved for the first commit whose demo holds every promise at the full `bixby` load on one machine,
-with a 2-minute outage. **No commit has done that yet, so the tag does not exist.** docs/performance.md compares with the
-first version that ran end to end instead.
+The `baseline` tag is commit **`8efaed8`**, the first whose demo holds every promise at the full `bixby` load on one machine,
+with a 2-minute outage.
 
     bin/sitemirror demo --scale 1 --outage 120s --dir /dev/shm/demo
 
-All runs are single runs on 32 vCPUs with 125 GB, which brokers, workers, load and checker nearly saturate. A run writes about
-60 GB.
+| | Result |
+|---|---|
+| Records written / copies checked / positions checked | 10.2 / 20.4 / 11.3 million |
+| Recovery, with one of Harbor's two workers killed in it | 36.7 s |
+| Maximum checkpoint age | 8.4 s |
+| Busiest second of the budget | 96.6% |
+| Skipped / repeated at the failover of 6,667 groups | 0 / 380,420 |
+| The same at their failback | 0 / 86,765 |
 
-| Commit | Options | Result |
+## Attempts
+
+Each row is one run, as root, on 32 vCPUs with 125 GB. The run takes about 27 vCPUs and writes 40 GB; other jobs took up to 12.
+Rows without a commit were uncommitted trials. [position-speed.md](position-speed.md) explains the changes to the worker.
+
+| Commit | Change or options | Maximum checkpoint age |
 |---|---|---|
-| `00af2b6` | | Timed out in the backlog. `bench recovery`: 85 s against a limit of 21.4 s. `bench steady`: lag p99 330-600 ms, 83 µs per record, 0.282 link bytes per payload byte, 1,153 MB resident. P1 and P5 violated. |
-| `c3c4c7a` | | The worker that survived the kill ran out of its 640 MB heap. |
-| `2b924a3` | `--step-interval 30s --group-ramp-up 20s` | Recovery 48.6 s; checkpoint age 30-42 s. Seeding had multiplied the positions by 3.7 (position-speed.md). |
-| `6eadd11` | `--workers 3 --step-interval 30s --group-ramp-up 40s` | Recovery 30.5 s. Age 10.5 s after the kill, 13.5 s after the worker's restart, 47 s after North's return. The machine ran out of memory after the failback, before the verdict. |
+| `00af2b6` | First version | Timed out in the backlog |
+| `c3c4c7a` | | The surviving worker ran out of its 640 MB heap |
+| `2b924a3` | Slower steps, groups started over 20 s | 42 s |
+| `6eadd11` | The same with three workers | 47 s; the machine then ran out of memory |
+| `b55275c` | Default options from here on | 36.9 s |
+| `643bef8` | Less work for the position thread; 60 s outage | 15.2 s |
+| `2fdf1ad` | Gradual handover | 10.9 s after the kill, 18.2 s after the failback |
+| | The same with profilers and a 40 s outage | 18.4 s |
+| | Three workers, huge pages | 7.6 s after the kill, but 12.4 s at the start and 17.2 s at North's return |
+| | Three workers, each node in a session of its own | 13.4 s |
+| | Three workers, only workers in sessions of their own | 22.8 s |
+| | Two workers, thread priorities, new heap options | 13.1 s, for 215 clamped positions after the kill |
+| | Clamped positions follow within 1.5 s | 10.2 s |
+| `8efaed8` | Minimum young generation | **8.4 s** |
 
-**Wrong guess.** After North's return the age rose by one second per second, which looked like a stuck shard. The broker's
-log showed otherwise: its group coordinator needed 44 s to load `__consumer_offsets`, about 11 MB in each of 50 partitions, one
-after another. No segment had reached the default 100 MB, so nothing was compacted. Translations triple that volume.
+## Wrong guesses
 
-**Not built.** The 13.5 s probably comes from a third of the position shards moving at once to a JVM that has compiled
-nothing. Moving a few shards per rebalance would spread that out.
+- **A stuck shard.** After North's return the age rose by one second per second. The broker's group coordinator needed 14 to
+  44 s to load `__consumer_offsets`, about 10 MB in each of 50 partitions, one after another. No segment had reached the default
+  100 MB, so nothing was compacted. Translations triple that volume.
+- **A slow failback.** Ages of 14 to 28 s followed each failback, while the workers' own metric showed 2 s. The checker's
+  fetches were queued for up to 6 s behind those of the 6,667 moving groups.
+- **More workers.** A third worker halves what a survivor takes over, but adds three JVMs that compile at the same time.
+- **Fair shares per process.** Linux shares CPUs equally between sessions, so `setsid` should have imitated separate machines.
+  It starved the brokers, on which every transaction waits ten times, and left up to 5 vCPUs idle.
+
+Three changes to the demo's checks are in [test-changes.md](test-changes.md).

@@ -51,21 +51,37 @@ After 9, from one run each:
 
 Other commits lie between the two builds, and the machine was shared. At `--scale 0.25` with three workers, the maximum
 was 4.4 s after SIGKILL, 9.6 s after SIGSTOP and 7.3 s in a rolling restart; `bench positions` had p99 3.3 s and
-max 7.2 s. The targets of 2 s and 5 s are missed.
+max 7.2 s.
 
-## What remains
+## One saturated thread
 
-- **Cold start.** When 20,000 groups first appear on new JVMs, the optimizing compiler took 3 to 6 cores over six
-  workers for 20 s, while their position threads got 0.2 to 0.5 together. First positions took 21 to 28 s, also before
-  the seeding of 9 existed. With 2,000 groups and spare cores they took 4.4 s.
-- **Handover.** A new worker gets half of a site's shards at once, which stop while it loads them with a cold JVM. The
-  state topic held 284 MB in a run with the surplus positions of 9. Moving a few shards at a time was not tried.
-- **CPU.** The position threads use 0.8 to 0.9 cores per site, and garbage collection more. That is about 18 µs per
-  change. Socket calls take 17%, planning 13%, commit requests 10% and state encoding 9%; the rest is spread thinly.
-  Each change replaces small objects that old ones refer to, which makes young collections slow. Primitive arrays
-  per shard would remove that and most cache misses.
-- **Memory.** About 500 bytes per position, including the connections' tables.
-- **State.** Each change is stored, about 80 bytes per position, although a successor could replay local commits.
+In the full demo at `b55275c`, a position thread was runnable for about 85% of the time after a fault, but got 30 to 60% of a
+vCPU. Its profile was flat and dominated by cache misses, at about 18 µs per changed position. Changes 10 to 16 were made
+together, so their gains are shares of that thread's profile or counts.
+
+| | Cause | Change | Gain |
+|---|---|---|---|
+| 10 | Each commit request waited for the thread, which also polled 128 sockets | `CommitPipeline` on a thread of its own | Broker I/O fell from 22% of the thread to 7% |
+| 11 | State records were keyed by topic and partition range, about five per group | One record per 16 positions of a group | A fifth of the records; the share of encoding stayed at 14-16% of a smaller total |
+| 12 | Each advance stored new objects in old ones, in up to three tables | `CheckpointCell` holds values | Steady garbage collection of six workers: 0.5 to 0.2 vCPUs |
+| 13 | Hash sets as queues; one `TopicPartition` per position | A bit per queue; shared instances | Not isolated |
+| 14 | Each shard compared its waiting positions with all changed partitions | One index per worker | 5.3% to 2.4% at the start |
+| 15 | A group's clamped positions advanced in separate requests | `ClampedAdvances` paces by group | By arithmetic, from up to 330 requests/s per shard to 90 |
+| 16 | New groups requested the metadata of 9,000 partitions every 200 ms | The gap grows with the partition count | 22% to 16% at the start |
+| | | **10 to 16 together** | Steady: 0.45 to 0.30 vCPUs per position thread, plus 0.10 for commits. Maximum age: 37 s to 15-18 s. |
+| 17 | The thread waited for a CPU behind copying and compilation | Nice value -4, where the process may set it | Waiting at the start fell from 2.5 to 1.2 of six threads. Age at the start: about 7 s to 5 s; new heap options came with it. |
+| 18 | A clamped position waited 2.5 s, and then a takeover | At most 1.5 s | Clamped ages in a backlog: 6-7 s to 4-6 s |
+| 19 | A heap that grew only for live data left an eden of 16 MB after a takeover | `NewSize=256m` | Pauses in the worst 10 s: 28% to 18%. Age: 10.2 s to 8.4 s. |
+
+Merging advances on arrival first starved groups at an overloaded broker: unsent requests were queued behind the next advances
+of groups that had been served. `PositionMirrorTest` caught that; they now go to the head of the queue.
+
+## Not built
+
+- **Several position threads per worker.** Each needs its own translator and its own link connections, and a two-core worker
+  gains nothing. More workers have the same effect.
+- **Storing state less often.** A successor could replay local commits, but it would then hold older checkpoints than the
+  translations in the log, and move them back while their source is dark.
 
 ## Wrong guesses
 
