@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka;
 
+import java.util.concurrent.locks.LockSupport;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.SystemClockScheduler;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable {
     private static final long MAX_POLL_TIMEOUT_NANOS = 1_000_000_000;
     private static final int MAX_TASKS_PER_POLL = 256;
+    private static final long READ_COALESCING_NANOS = 500_000;
     private static final long CLOSE_TIMEOUT_MS = 5_000;
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -25,6 +27,7 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
     private final Thread thread;
     private volatile boolean polling;
     private boolean running = true;
+    private int emptyPollCount;
 
     KafkaEventLoop(String name, Map<String, Object> clientProperties) {
         brokerClient = new BrokerClient(clientProperties, tasks::add);
@@ -80,9 +83,21 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
                 polling = true;
                 brokerClient.poll(tasks.isEmpty() && running ? getPollTimeoutMs() : 0);
                 polling = false;
+                coalesceReads();
             }
         } finally {
             brokerClient.close();
+        }
+    }
+
+    /**
+     * A broker writes a fetch response in two pieces per partition, and each would wake this thread. After several polls
+     * without a result, it lets the pieces accumulate; see {@code journal/fetch-strategy.md}.
+     */
+    private void coalesceReads() {
+        emptyPollCount = tasks.isEmpty() && getPollTimeoutMs() > 0 ? emptyPollCount + 1 : 0;
+        if (emptyPollCount > 2) {
+            LockSupport.parkNanos(READ_COALESCING_NANOS);
         }
     }
 
