@@ -18,11 +18,14 @@ final class RecordSelection {
     /** Key, value and their lengths, plus one byte each by which the header count and record length can grow. */
     private static final int ORIGIN_HEADER_SIZE = OriginHeader.KEY.length() + OriginHeader.SIZE + 4;
 
-    private final List<OriginRecord> records = new ArrayList<>();
+    /** Views of blocks, so that a queued batch has no objects per record. */
+    private final List<List<OriginRecord>> ranges = new ArrayList<>(1);
+
     private final int maxSize;
     private Uuid topicId = Uuid.ZERO_UUID;
     private String codec = NO_CODEC;
     private int size = ProduceBatch.HEADER_SIZE;
+    private int recordCount;
     private long maxTimestamp = -1;
 
     /** Creates a selection of up to {@code maxSize} bytes before compression, or of one larger record. */
@@ -33,22 +36,24 @@ final class RecordSelection {
     /** Adds the records of {@code block} from {@code firstIndex} on, and returns whether all of them fit. */
     boolean addRecords(RecordBlock block, int firstIndex) {
         topicId = block.nextPosition().topicId();
-        for (int index = firstIndex; index < block.records().size(); index++) {
+        int index = firstIndex;
+        for (; index < block.records().size(); index++) {
             OriginRecord record = block.records().get(index);
             int recordSize =
                     ProduceBatch.getMaxRecordSize(record.key(), record.value(), record.headers()) + ORIGIN_HEADER_SIZE;
-            if (recordSize > maxSize - size && !records.isEmpty()) {
-                return false;
+            if (recordSize > maxSize - size && recordCount > 0) {
+                break;
             }
             // Ending the batch at each change of codec would cost a round trip per batch of interleaved producers.
             if (codec.equals(NO_CODEC)) {
                 codec = block.codec();
             }
-            records.add(record);
+            recordCount++;
             size += recordSize;
             maxTimestamp = Math.max(maxTimestamp, record.timestamp());
         }
-        return true;
+        ranges.add(block.records().subList(firstIndex, index));
+        return index == block.records().size();
     }
 
     /** Returns an upper bound of the batch's size before compression. */
@@ -57,7 +62,7 @@ final class RecordSelection {
     }
 
     int getRecordCount() {
-        return records.size();
+        return recordCount;
     }
 
     long getMaxTimestamp() {
@@ -66,18 +71,20 @@ final class RecordSelection {
 
     ProduceBatch createBatch(ProducerIdentity producer, int baseSequence) {
         return new ProduceBatch(
-                producer, baseSequence, records.size(), size, buffer -> encodeBatch(producer, baseSequence, buffer));
+                producer, baseSequence, recordCount, size, buffer -> encodeBatch(producer, baseSequence, buffer));
     }
 
     /** Encodes the records, each with its origin coordinates as an additional last header. */
     private ByteBuffer encodeBatch(ProducerIdentity producer, int baseSequence, ByteBuffer buffer) {
         ProduceBatch.Builder batch = new ProduceBatch.Builder(producer, baseSequence, codec, buffer);
-        for (OriginRecord record : records) {
-            Header[] headers = Arrays.copyOf(record.headers(), record.headers().length + 1, Header[].class);
-            headers[headers.length - 1] = ProduceBatch.createHeader(
-                    OriginHeader.KEY, new OriginHeader(topicId, record.leaderEpoch(), record.offset()).encode());
-            batch.addRecord(record.timestamp(), record.key(), record.value(), headers);
-        }
+        ranges.forEach(range -> range.forEach(record -> encodeRecord(record, batch)));
         return batch.buildBytes();
+    }
+
+    private void encodeRecord(OriginRecord record, ProduceBatch.Builder batch) {
+        Header[] headers = Arrays.copyOf(record.headers(), record.headers().length + 1, Header[].class);
+        headers[headers.length - 1] = ProduceBatch.createHeader(
+                OriginHeader.KEY, new OriginHeader(topicId, record.leaderEpoch(), record.offset()).encode());
+        batch.addRecord(record.timestamp(), record.key(), record.value(), headers);
     }
 }

@@ -36,6 +36,9 @@ final class ProduceQueue {
     private static final int FIRST_CONNECTION_INDEX = 1;
     private static final int CONNECTION_COUNT = 4;
 
+    /** At most; they open on demand. A busy broker needs this many requests in flight; see {@code journal/produce-batching.md}. */
+    private static final int BULK_CONNECTION_COUNT = 12;
+
     /** Netty pools buffers of up to 1 MiB; a larger request would be allocated and zeroed each time. */
     private static final int TARGET_REQUEST_SIZE = 1_010_000;
 
@@ -76,7 +79,7 @@ final class ProduceQueue {
         this.brokerId = brokerId;
         brokers = eventLoop.getBrokerClient();
         int firstIndex = FIRST_CONNECTION_INDEX + (bulk ? CONNECTION_COUNT : 0);
-        IntStream.range(firstIndex, firstIndex + CONNECTION_COUNT).forEach(idleConnections::add);
+        IntStream.range(firstIndex, firstIndex + (bulk ? BULK_CONNECTION_COUNT : CONNECTION_COUNT)).forEach(idleConnections::add);
     }
 
     void add(Append append) {
