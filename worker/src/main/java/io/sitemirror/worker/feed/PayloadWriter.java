@@ -1,5 +1,6 @@
 package io.sitemirror.worker.feed;
 
+import java.util.ArrayDeque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedOutputStream;
@@ -19,6 +20,7 @@ public final class PayloadWriter {
     /** Each connection and each append holds several copies of a record in transit, beside the credit window. */
     private static final int HEAP_SIZE_PER_RECORD_SIZE = 32;
 
+    private final ArrayDeque<ByteBuf> freeBuffers = new ArrayDeque<>();
     private final long maxRecordCredit;
     private ByteBuf buffer = Unpooled.buffer();
     private long previousTimestamp;
@@ -40,9 +42,15 @@ public final class PayloadWriter {
         return buffer;
     }
 
-    /** Discards the previous payload. */
+    /** Continues in an empty buffer. The previous payload stays valid until {@link #recyclePayload}. */
     public void beginPayload() {
-        buffer = buffer.capacity() > FeedProtocol.MAX_RETAINED_BUFFER_SIZE ? Unpooled.buffer() : buffer.clear();
+        buffer = freeBuffers.isEmpty() ? Unpooled.buffer() : freeBuffers.pop().clear();
+    }
+
+    public void recyclePayload(ByteBuf payload) {
+        if (payload.capacity() <= FeedProtocol.MAX_RETAINED_BUFFER_SIZE) {
+            freeBuffers.push(payload);
+        }
     }
 
     public void writeEvent(FeedEvent event) {

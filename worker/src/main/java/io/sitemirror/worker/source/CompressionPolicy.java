@@ -1,5 +1,7 @@
 package io.sitemirror.worker.source;
 
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import io.sitemirror.worker.feed.Compression;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,15 +13,15 @@ import java.util.Map;
 /**
  * Selects the compression of each payload of one connection; journal/frame-format.md has the measurements.
  *
- * <p>While the sender waits for the link at least a third of the time, it uses the compression that samples have shown to
- * be the smallest. The sender thus never becomes the limit. The topics of a payload that did not shrink may send a
- * multiple of its size uncompressed before they are compressed again.
+ * <p>The link is the limit while the sender waits for it longer than for records, and at least a fifth as long as it
+ * encodes. It then uses the compression that samples have shown to be the smallest. The topics of a payload that did not
+ * shrink may send a multiple of its size uncompressed before they are compressed again.
  */
 final class CompressionPolicy {
     /** Other compressions than {@code FAST} start with this much spare time and end with none. */
     private static final long MAX_SPARE_NANOS = Duration.ofMillis(300).toNanos();
 
-    private static final int BLOCKED_TIME_WEIGHT = 2;
+    private static final int BLOCKED_TIME_WEIGHT = 5;
 
     /** A compression replaces one that takes less CPU only if its samples are smaller by this fraction. */
     private static final double MIN_GAIN = 0.06;
@@ -40,19 +42,17 @@ final class CompressionPolicy {
     private static final int MIN_SAMPLE_SIZE = 16 << 10;
     private static final int MAX_TOPICS = 65_536;
 
-    private static final class TopicState {
-        private long rawAllowanceBytes;
-        private long payloadBytes;
-    }
+    /**
+     * How one payload is encoded.
+     *
+     * @param sampleDue whether its first frame is to be measured for {@link #addSample}
+     */
+    record Plan(Compression compression, boolean sampleDue, Object2LongMap<String> sizesByTopic) {}
 
-    private final Map<String, TopicState> topics = new HashMap<>();
-    private final List<TopicState> payloadTopics = new ArrayList<>();
-    private long payloadBytes;
-    private long encodedBytes;
-    private Compression payloadCompression = Compression.FAST;
+    private final Object2LongOpenHashMap<String> rawAllowancesByTopic = new Object2LongOpenHashMap<>();
+    private final Map<Compression, Double> sampleSizes = new EnumMap<>(Compression.class);
     private boolean linkLimited;
     private long spareNanos;
-    private final Map<Compression, Double> sampleSizes = new EnumMap<>(Compression.class);
     private Compression smallestCompression = Compression.FAST;
     private long sampleIntervalBytes;
     private long unsampledBytes;
@@ -63,79 +63,54 @@ final class CompressionPolicy {
         linkLimited |= spareNanos == MAX_SPARE_NANOS;
     }
 
-    /** Records time in which the sender encoded, or had nothing to send. */
-    void addUnblockedTime(long nanos) {
+    /** Records that the sender had no records, so the link is not what limits it. */
+    void addIdleTime(long nanos) {
+        addEncodingTime(BLOCKED_TIME_WEIGHT * nanos);
+    }
+
+    void addEncodingTime(long nanos) {
         spareNanos = Math.max(spareNanos - nanos, 0);
         linkLimited &= spareNanos > 0;
     }
 
-    /** Evaluates the previous payload, whose frames have all been encoded. */
-    void beginPayload() {
-        unsampledBytes += payloadBytes;
-        for (TopicState topic : payloadTopics) {
-            if (payloadCompression == Compression.NONE) {
-                topic.rawAllowanceBytes -= topic.payloadBytes;
-            } else if (payloadBytes >= MIN_SAMPLE_SIZE && encodedBytes > INCOMPRESSIBLE_SIZE_RATIO * payloadBytes) {
-                topic.rawAllowanceBytes =
-                        Math.max(topic.rawAllowanceBytes, RAW_BYTES_PER_SAMPLED_BYTE * topic.payloadBytes);
-            }
-            topic.payloadBytes = 0;
+    Plan planPayload(Object2LongMap<String> sizesByTopic) {
+        long payloadSize = 0;
+        long incompressibleSize = 0;
+        for (Object2LongMap.Entry<String> entry : sizesByTopic.object2LongEntrySet()) {
+            long size = entry.getLongValue();
+            payloadSize += size;
+            incompressibleSize += rawAllowancesByTopic.getLong(entry.getKey()) >= size ? size : 0;
         }
-        payloadTopics.clear();
-        payloadBytes = 0;
-        encodedBytes = 0;
-        if (topics.size() > MAX_TOPICS) {
-            topics.clear();
+        if (incompressibleSize > (linkLimited ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION) * payloadSize) {
+            sizesByTopic.forEach((topic, size) -> rawAllowancesByTopic.addTo(topic, -size));
+            return new Plan(Compression.NONE, false, sizesByTopic);
         }
+        if (!linkLimited || incompressibleSize > RAW_PAYLOAD_FRACTION * payloadSize) {
+            return new Plan(Compression.FAST, false, sizesByTopic);
+        }
+        unsampledBytes += payloadSize;
+        boolean sampleDue = payloadSize >= MIN_COMPARABLE_SIZE && unsampledBytes >= sampleIntervalBytes;
+        if (sampleDue) {
+            unsampledBytes = 0;
+            sampleIntervalBytes =
+                    Math.min(Math.max(MIN_SAMPLE_INTERVAL_BYTES, 2 * sampleIntervalBytes), MAX_SAMPLE_INTERVAL_BYTES);
+        }
+        return new Plan(smallestCompression, sampleDue, sizesByTopic);
     }
 
-    void addBlock(String topicName, int size) {
-        TopicState topic = topics.computeIfAbsent(topicName, key -> new TopicState());
-        if (topic.payloadBytes == 0) {
-            payloadTopics.add(topic);
+    /** Records that {@code size} bytes of the payload of {@code plan} became {@code encodedSize} bytes. */
+    void addResult(Plan plan, int size, int encodedSize) {
+        if (rawAllowancesByTopic.size() > MAX_TOPICS) {
+            rawAllowancesByTopic.clear();
         }
-        topic.payloadBytes += size;
-        payloadBytes += size;
-    }
-
-    /** Selects the compression for the blocks added since {@link #beginPayload}. */
-    void endPayload() {
-        long incompressibleBytes = 0;
-        for (TopicState topic : payloadTopics) {
-            incompressibleBytes += topic.rawAllowanceBytes >= topic.payloadBytes ? topic.payloadBytes : 0;
+        if (plan.compression() != Compression.NONE && size >= MIN_SAMPLE_SIZE && encodedSize > INCOMPRESSIBLE_SIZE_RATIO * size) {
+            plan.sizesByTopic().forEach((topic, topicSize) -> rawAllowancesByTopic.put(
+                    topic, Math.max(rawAllowancesByTopic.getLong(topic), RAW_BYTES_PER_SAMPLED_BYTE * topicSize)));
         }
-        double rawFraction = linkLimited ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION;
-        if (incompressibleBytes > rawFraction * payloadBytes) {
-            payloadCompression = Compression.NONE;
-        } else if (incompressibleBytes > RAW_PAYLOAD_FRACTION * payloadBytes) {
-            payloadCompression = Compression.FAST;
-        } else {
-            payloadCompression = linkLimited ? smallestCompression : Compression.FAST;
-        }
-    }
-
-    Compression getPayloadCompression() {
-        return payloadCompression;
-    }
-
-    void addEncodedBytes(int size) {
-        encodedBytes += size;
-    }
-
-    /** Returns whether the current payload is to be measured for {@link #addSample}. */
-    boolean isSampleDue() {
-        return linkLimited
-                && payloadCompression != Compression.NONE
-                && payloadBytes >= MIN_COMPARABLE_SIZE
-                && encodedBytes == 0
-                && unsampledBytes >= sampleIntervalBytes;
     }
 
     /** Selects the compression for a limited link, given the size of one frame with each compression. */
     void addSample(Map<Compression, Integer> frameSizes) {
-        unsampledBytes = 0;
-        sampleIntervalBytes =
-                Math.min(Math.max(MIN_SAMPLE_INTERVAL_BYTES, 2 * sampleIntervalBytes), MAX_SAMPLE_INTERVAL_BYTES);
         frameSizes.forEach((compression, size) -> sampleSizes.merge(
                 compression, (double) size, (previous, current) -> PREVIOUS_SAMPLES_WEIGHT * previous + current));
         sampleSizes.remove(Compression.NONE);

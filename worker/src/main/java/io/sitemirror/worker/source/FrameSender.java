@@ -1,5 +1,7 @@
 package io.sitemirror.worker.source;
 
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMaps;
 import io.netty.buffer.ByteBuf;
 import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.feed.FrameEncoder;
@@ -20,31 +22,36 @@ import org.jspecify.annotations.Nullable;
 final class FrameSender {
     private static final int MIN_FULL_PAYLOAD_SIZE = 256 << 10;
     private static final int MAX_FULL_PAYLOAD_SIZE = 1200 << 10;
+    private static final int MAX_PENDING_JOB_COUNT = 3;
 
     /** Payloads shrink if one blocks the connection for longer, because live records wait behind it. */
-    private static final Duration MAX_BLOCKED_TIME = Duration.ofMillis(25);
+    private static final Duration MAX_BLOCKED_TIME = Duration.ofMillis(50);
 
     /** Each partly sent batch holds a decompressor, whose window can have several MiB outside the heap. */
     static final int MAX_OPEN_BATCH_COUNT = 8;
 
+    private enum State {
+        WAITING_FOR_RECORDS,
+        WAITING_FOR_LINK,
+        WAITING_FOR_CREDIT_OR_TURN,
+        ENCODING
+    }
+
     private final Set<OutboundStream> streamsWithOpenBatch = new LinkedHashSet<>();
     private final FairQueue<OutboundStream> readyStreams = new FairQueue<>();
     private final PayloadWriter writer = new PayloadWriter();
-    private final FrameEncoder encoder = new FrameEncoder();
     private final Scheduler scheduler;
-    private final Executor compressionExecutor;
+    private final EncodingPipeline pipeline;
     private final Connection connection;
     private final Supplier<FeedEvent> heartbeatFactory;
     private final CompressionPolicy compression = new CompressionPolicy();
     private final BacklogEstimator backlog = new BacklogEstimator();
     private @Nullable Cancellable sendTimer;
     private boolean heartbeatDue;
-    private boolean linkBlocked;
-    /** An {@link EncodingJob} has the encoder and the payload. */
-    private boolean encoding;
-
-    private boolean closed;
-    private long accountedNanos;
+    private State state = State.WAITING_FOR_RECORDS;
+    private CompressionPolicy.Plan payloadPlan = compression.planPayload(Object2LongMaps.emptyMap());
+    private long blockedNanos;
+    private long stateStartNanos;
 
     private int fullPayloadSize = MIN_FULL_PAYLOAD_SIZE;
     private long windowBytes;
@@ -53,8 +60,8 @@ final class FrameSender {
 
     FrameSender(SourceContext context, Connection connection, Supplier<FeedEvent> heartbeatFactory) {
         scheduler = context.scheduler();
-        compressionExecutor = context.compressionExecutor();
-        accountedNanos = scheduler.getNanoTime();
+        pipeline = new EncodingPipeline(context);
+        stateStartNanos = scheduler.getNanoTime();
         this.connection = connection;
         this.heartbeatFactory = heartbeatFactory;
     }
@@ -62,6 +69,10 @@ final class FrameSender {
     /** Returns the unused part of the window, which is negative after a block larger than that part. */
     long getAvailableCredit() {
         return windowBytes - (sentCredit - releasedCredit);
+    }
+
+    long getWindowBytes() {
+        return windowBytes;
     }
 
     void updateWindow(long newWindowBytes, long newReleasedCredit) throws ProtocolException {
@@ -98,7 +109,7 @@ final class FrameSender {
     }
 
     void scheduleSend() {
-        if (sendTimer == null && !encoding && hasOutput()) {
+        if (sendTimer == null && canStartJob()) {
             // A timer, unlike a task, lets the event loop poll its broker connections between two jobs.
             sendTimer = scheduler.schedule(Duration.ZERO, this::startJob);
         }
@@ -108,14 +119,12 @@ final class FrameSender {
         if (sendTimer != null) {
             sendTimer.cancel();
         }
-        closed = true;
-        if (!encoding) {
-            encoder.close();
-        }
+        pipeline.close();
     }
 
-    private boolean hasOutput() {
-        return writer.getPayload().isReadable() || heartbeatDue || canWriteBlock();
+    private boolean canStartJob() {
+        return pipeline.getPendingJobCount() < (fullPayloadSize > 2 * MIN_FULL_PAYLOAD_SIZE ? MAX_PENDING_JOB_COUNT : 1)
+                && (writer.getPayload().isReadable() || heartbeatDue || canWriteBlock());
     }
 
     private boolean canWriteBlock() {
@@ -124,66 +133,72 @@ final class FrameSender {
 
     private void startJob() {
         sendTimer = null;
-        setLinkBlocked(false);
-        if (!hasOutput() || !connection.isWritable()) {
-            continueSending();
-            return;
-        }
-        encoding = true;
-        if (!writer.getPayload().isReadable()) {
-            writePayload();
-        }
-        EncodingJob job = new EncodingJob(
-                encoder, writer.getPayload(), compression.getPayloadCompression(), compression.isSampleDue());
-        if (job.isExpensive()) {
-            compressionExecutor.execute(() -> {
-                EncodingJob.Result result = job.encodeFrames();
-                scheduler.execute(() -> completeJob(result));
+        if (canStartJob() && connection.isWritable()) {
+            enterState(State.ENCODING);
+            boolean firstJob = !writer.getPayload().isReadable();
+            if (firstJob) {
+                writePayload();
+            }
+            ByteBuf payload = writer.getPayload();
+            int remainingSize = payload.readableBytes();
+            CompressionPolicy.Plan plan = payloadPlan;
+            pipeline.encodeNext(payload, plan.compression(), firstJob && plan.sampleDue(), result -> {
+                if (result.size() == remainingSize) {
+                    writer.recyclePayload(payload);
+                }
+                sendFrames(plan, result);
             });
-        } else {
-            completeJob(job.encodeFrames());
         }
+        continueSending();
     }
 
-    private void completeJob(EncodingJob.Result result) {
-        if (closed) {
-            result.frames().forEach(ByteBuf::release);
-            encoder.close();
-            return;
+    private void sendFrames(CompressionPolicy.Plan plan, EncodingPipeline.Result result) {
+        int encodedSize = 0;
+        for (ByteBuf frame : result.frames()) {
+            encodedSize += frame.readableBytes();
+            connection.send(frame);
         }
-        encoding = false;
+        backlog.addEncodedBytes(encodedSize);
+        compression.addResult(plan, result.size(), encodedSize);
         if (!result.sampleSizes().isEmpty()) {
             compression.addSample(result.sampleSizes());
-        }
-        for (ByteBuf frame : result.frames()) {
-            compression.addEncodedBytes(frame.readableBytes());
-            backlog.addEncodedBytes(frame.readableBytes());
-            connection.send(frame);
         }
         continueSending();
     }
 
     private void continueSending() {
-        connection.reportBacklog(backlog.getEncodedBytes(writer.getPayload().readableBytes()));
+        int unsentBytes = writer.getPayload().readableBytes() + pipeline.getPendingBytes();
+        connection.reportBacklog(backlog.getEncodedBytes(unsentBytes));
         boolean writable = connection.isWritable();
-        setLinkBlocked(!writable && hasOutput());
+        if (readyStreams.isEmpty() && unsentBytes == 0) {
+            enterState(State.WAITING_FOR_RECORDS);
+        } else if (!writable) {
+            enterState(State.WAITING_FOR_LINK);
+        } else {
+            enterState(pipeline.getPendingJobCount() > 0 ? State.ENCODING : State.WAITING_FOR_CREDIT_OR_TURN);
+        }
         if (writable) {
             scheduleSend();
         }
     }
 
-    private void setLinkBlocked(boolean blocked) {
-        long elapsedNanos = scheduler.getNanoTime() - accountedNanos;
-        if (linkBlocked) {
+    private void enterState(State nextState) {
+        long elapsedNanos = scheduler.getNanoTime() - stateStartNanos;
+        if (state == State.WAITING_FOR_RECORDS) {
+            compression.addIdleTime(elapsedNanos);
+        } else if (state == State.ENCODING) {
+            compression.addEncodingTime(elapsedNanos);
+        } else if (state == State.WAITING_FOR_LINK) {
             compression.addBlockedTime(elapsedNanos);
-            if (elapsedNanos > MAX_BLOCKED_TIME.toNanos()) {
+            blockedNanos += elapsedNanos;
+            if (blockedNanos > MAX_BLOCKED_TIME.toNanos()) {
+                blockedNanos = 0;
                 fullPayloadSize = Math.max(MIN_FULL_PAYLOAD_SIZE, fullPayloadSize / 2);
             }
-        } else {
-            compression.addUnblockedTime(elapsedNanos);
         }
-        accountedNanos += elapsedNanos;
-        linkBlocked = blocked;
+        blockedNanos = nextState == State.WAITING_FOR_LINK ? blockedNanos : 0;
+        stateStartNanos += elapsedNanos;
+        state = nextState;
     }
 
     private OutboundStream takeNextStream() {
@@ -197,7 +212,7 @@ final class FrameSender {
 
     private void writePayload() {
         writer.beginPayload();
-        compression.beginPayload();
+        Object2LongOpenHashMap<String> sizesByTopic = new Object2LongOpenHashMap<>();
         ByteBuf payload = writer.getPayload();
         while (canWriteBlock() && payload.readableBytes() < fullPayloadSize) {
             OutboundStream stream = takeNextStream();
@@ -210,7 +225,7 @@ final class FrameSender {
             }
             int blockSize = payload.readableBytes() - previousSize;
             readyStreams.chargeTurn(blockSize);
-            compression.addBlock(stream.getTopic(), blockSize);
+            sizesByTopic.addTo(stream.getTopic(), blockSize);
         }
         // Each job waits for two threads, so only large ones fill a fast link from a busy machine.
         int size = payload.readableBytes();
@@ -220,6 +235,6 @@ final class FrameSender {
             heartbeatDue = false;
             writer.writeEvent(heartbeatFactory.get());
         }
-        compression.endPayload();
+        payloadPlan = compression.planPayload(sizesByTopic);
     }
 }

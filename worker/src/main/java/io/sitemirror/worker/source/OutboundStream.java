@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A stream may fetch while its unreleased and buffered bytes are below twice the connection's available credit. One
  * stream can thus use two thirds of the window, and a blocked one leaves the rest to the others. Whatever was fetched is
  * sent, subject only to the connection's window.
+ *
+ * <p>A full window would reduce a hot partition to one fetch per round trip. A lagging stream may therefore also hold as
+ * much as the target has released of its backlog, up to a quarter of the window.
  */
 final class OutboundStream implements LogListener {
     /** Above the credit that a target may leave unreported. */
@@ -41,6 +44,8 @@ final class OutboundStream implements LogListener {
         NOT_EXPORTED,
         /** The start offset is being looked up, or a retry is scheduled. */
         OPENING,
+        /** Paused by the {@link LiveStreamDeferral}. */
+        DEFERRED,
         WAITING_FOR_CREDIT,
         WAITING_FOR_ADMISSION,
         FETCHING
@@ -50,6 +55,7 @@ final class OutboundStream implements LogListener {
     private final long id;
     private final TopicIdPartition partition;
     private final FetchAdmission admission;
+    private final LiveStreamDeferral deferral;
     private final FrameSender sender;
     private final StreamBuffer buffer;
     private final StreamHealth health;
@@ -60,7 +66,10 @@ final class OutboundStream implements LogListener {
     private @Nullable LogCursor cursor;
     private Cancellable pendingOpen = () -> {};
     private long unreleasedCredit;
+    private long releasedBacklogCredit;
+    private LiveStreamDeferral.Level level;
     private int priority;
+    /** No fetch of the cursor has reached the end of the log, or the last one has not. */
     private boolean lagging;
     private boolean compacted;
 
@@ -69,10 +78,13 @@ final class OutboundStream implements LogListener {
             String targetSite,
             FeedRequest.Subscribe subscribe,
             FetchAdmission admission,
+            LiveStreamDeferral deferral,
             FrameSender sender) {
         this.context = context;
         this.admission = admission;
+        this.deferral = deferral;
         this.sender = sender;
+        level = deferral.getLevel(priority);
         backlog = sender.createStreamBacklog();
         id = subscribe.getStreamId();
         partition = new TopicIdPartition(
@@ -110,7 +122,11 @@ final class OutboundStream implements LogListener {
     }
 
     void setPriority(int newPriority) {
-        priority = newPriority;
+        if (newPriority != priority) {
+            level.setLagging(this, false);
+            level = deferral.getLevel(newPriority);
+            priority = newPriority;
+        }
     }
 
     /** Returns the latest time at which everything readable had been written to the connection. */
@@ -137,6 +153,7 @@ final class OutboundStream implements LogListener {
 
     void releaseCredit(long credit) {
         unreleasedCredit -= credit;
+        releasedBacklogCredit = lagging ? Math.min(releasedBacklogCredit + credit, sender.getWindowBytes() / 4) : 0;
         requestFetchIfAllowed();
     }
 
@@ -161,6 +178,7 @@ final class OutboundStream implements LogListener {
     void resumeFetching() {
         if (cursor != null) {
             state = State.FETCHING;
+            level.setLagging(this, false);
             cursor.resume();
         }
     }
@@ -171,6 +189,12 @@ final class OutboundStream implements LogListener {
             cursor.pause();
             admission.removeStream(this);
             requestFetchIfAllowed();
+        }
+    }
+
+    void endDeferral() {
+        if (state == State.DEFERRED) {
+            pauseFetching();
         }
     }
 
@@ -204,6 +228,11 @@ final class OutboundStream implements LogListener {
         admission.onFetched(this, size);
         if (lagging || !hasCredit()) {
             pauseFetching();
+        } else if (level.isDeferring() && cursor != null) {
+            state = State.DEFERRED;
+            cursor.pause();
+            admission.removeStream(this);
+            level.deferStream(this);
         }
     }
 
@@ -231,13 +260,14 @@ final class OutboundStream implements LogListener {
     private boolean hasCredit() {
         return buffer.getSize() < MAX_BUFFERED_BYTES
                 && unreleasedCredit + buffer.getSize()
-                        < Math.max(MIN_STREAM_WINDOW_BYTES, 2 * sender.getAvailableCredit());
+                        < Math.max(MIN_STREAM_WINDOW_BYTES + releasedBacklogCredit, 2 * sender.getAvailableCredit());
     }
 
     private void requestFetchIfAllowed() {
         if (state == State.WAITING_FOR_CREDIT && hasCredit()) {
             state = State.WAITING_FOR_ADMISSION;
             admission.requestFetch(this);
+            level.setLagging(this, lagging);
         }
     }
 
@@ -277,6 +307,7 @@ final class OutboundStream implements LogListener {
 
     private void openCursor() {
         backlog.onOpen();
+        lagging = true;
         LogPosition start = buffer.getEndPosition();
         cursor = unvalidatedRecord == null
                 ? context.reader().openCursor(partition, start, IsolationLevel.READ_COMMITTED, this)
@@ -299,6 +330,7 @@ final class OutboundStream implements LogListener {
             cursor = null;
         }
         admission.removeStream(this);
+        level.setLagging(this, false);
         backlog.clear();
         health.clearError();
         health.clearTransaction();

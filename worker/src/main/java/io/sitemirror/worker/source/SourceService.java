@@ -1,5 +1,8 @@
 package io.sitemirror.worker.source;
 
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
@@ -47,9 +50,10 @@ public final class SourceService implements AutoCloseable {
             ObservableValue<TopicCatalog> catalog,
             ProblemRegistry problems) {
         KafkaEventLoop eventLoop = clients.startEventLoop("source");
-        ExecutorService compressionExecutor = Executors.newFixedThreadPool(
-                Math.min(MAX_COMPRESSION_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
-                task -> DaemonThreads.createThread("compression", task));
+        int threadCount = Math.min(MAX_COMPRESSION_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+        // Tasks are discarded only after close().
+        ExecutorService compressionExecutor = new ThreadPoolExecutor(threadCount, threadCount, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
+                task -> DaemonThreads.createThread("compression", task), new ThreadPoolExecutor.DiscardPolicy());
         SourceContext context = new SourceContext(
                 site,
                 eventLoop,

@@ -27,6 +27,7 @@ final class SourceSession {
     private final SourceContext context;
     private final String targetSite;
     private final FetchAdmission admission;
+    private final LiveStreamDeferral deferral;
     private final FrameSender sender;
     private final Cancellable heartbeatTimer;
     private long lastStreamId;
@@ -38,6 +39,7 @@ final class SourceSession {
         this.context = context;
         targetSite = connection.getPeerSite();
         admission = new FetchAdmission(context.scheduler());
+        deferral = new LiveStreamDeferral(context.scheduler());
         sender = new FrameSender(context, connection, this::createHeartbeat);
         heartbeatTimer = context.scheduler().scheduleRepeatedly(HEARTBEAT_INTERVAL, sender::requestHeartbeat);
     }
@@ -62,7 +64,7 @@ final class SourceSession {
         for (FeedRequest.Subscribe subscribe : request.getSubscriptionsList()) {
             validateSubscription(subscribe);
             lastStreamId = subscribe.getStreamId();
-            OutboundStream stream = new OutboundStream(context, targetSite, subscribe, admission, sender);
+            OutboundStream stream = new OutboundStream(context, targetSite, subscribe, admission, deferral, sender);
             streams.put(lastStreamId, stream);
             refreshStream(stream, priorities);
         }

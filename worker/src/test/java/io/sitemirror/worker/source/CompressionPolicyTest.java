@@ -1,5 +1,7 @@
 package io.sitemirror.worker.source;
 
+import java.util.stream.Collectors;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.feed.Compression;
@@ -39,7 +41,18 @@ class CompressionPolicyTest {
         policy.addBlockedTime(ONE_SECOND_NANOS);
         assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.STRONG);
 
-        policy.addUnblockedTime(ONE_SECOND_NANOS);
+        policy.addEncodingTime(ONE_SECOND_NANOS);
+        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST);
+    }
+
+    @Test
+    void ignoresBurstsOnAMostlyIdleLink() {
+        addSample(75, 72, 97);
+        for (int burstCount = 0; burstCount < 100; burstCount++) {
+            policy.addIdleTime(ONE_SECOND_NANOS / 50);
+            policy.addBlockedTime(ONE_SECOND_NANOS / 100);
+        }
+
         assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST);
     }
 
@@ -49,12 +62,7 @@ class CompressionPolicyTest {
         policy.addBlockedTime(ONE_SECOND_NANOS);
         assertThat(sendPayload(SIZE, "images")).isEqualTo(Compression.NONE);
 
-        policy.beginPayload();
-        policy.addBlock("images", SIZE);
-        policy.addBlock("orders", SIZE / 20);
-        policy.endPayload();
-
-        assertThat(policy.getPayloadCompression()).isEqualTo(Compression.FAST);
+        assertThat(planPayload(Map.of("images", (long) SIZE, "orders", SIZE / 20L)).compression()).isEqualTo(Compression.FAST);
     }
 
     @Test
@@ -78,8 +86,7 @@ class CompressionPolicyTest {
     private int countSamples() {
         int sampleCount = 0;
         for (int index = 0; index < 10_000; index++) {
-            sendPayload(0, "orders");
-            if (policy.isSampleDue()) {
+            if (planPayload(Map.of("orders", (long) SIZE)).sampleDue()) {
                 addSample(100, 100, 100);
                 sampleCount++;
             }
@@ -109,10 +116,12 @@ class CompressionPolicyTest {
     }
 
     private Compression sendPayload(int encodedSize, String... topics) {
-        policy.beginPayload();
-        Stream.of(topics).forEach(topic -> policy.addBlock(topic, SIZE));
-        policy.endPayload();
-        policy.addEncodedBytes(encodedSize);
-        return policy.getPayloadCompression();
+        CompressionPolicy.Plan plan = planPayload(Stream.of(topics).collect(Collectors.toMap(topic -> topic, topic -> (long) SIZE)));
+        policy.addResult(plan, topics.length * SIZE, encodedSize);
+        return plan.compression();
+    }
+
+    private CompressionPolicy.Plan planPayload(Map<String, Long> sizesByTopic) {
+        return policy.planPayload(new Object2LongOpenHashMap<>(sizesByTopic));
     }
 }

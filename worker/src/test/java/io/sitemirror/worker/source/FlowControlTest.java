@@ -111,6 +111,25 @@ class FlowControlTest {
     }
 
     @Test
+    void servesTheLargestBacklogWhileASlowTargetKeepsTheWindowFull() {
+        List<Subscriber> subscribers = subscribeAll("orders", 301);
+        subscribers.forEach(subscriber -> subscriber.blocked = true);
+        lane.appendRecords("orders", 0, 6000, VALUE);
+        IntStream.range(1, 301).forEach(index -> lane.appendRecords("orders", index, 100, VALUE));
+
+        for (int stepCount = 0; stepCount < 100 && countRecords(subscribers.subList(1, 301)) < 27_000; stepCount++) {
+            lane.advanceMillis(500);
+            for (Subscriber subscriber : subscribers) {
+                subscriber.unblock();
+                subscriber.blocked = true;
+            }
+        }
+
+        System.out.println("HOT " + subscribers.get(0).timestamps.size());
+        assertThat(subscribers.get(0).timestamps).hasSizeGreaterThan(3000);
+    }
+
+    @Test
     void keepsLivePartitionsCurrentBesideOneLargeBacklog() {
         lane.network.setRate("north", "harbor", 10_000_000);
         List<Subscriber> subscribers = subscribeAll("orders", 101);
@@ -125,6 +144,29 @@ class FlowControlTest {
 
         assertThat(countRecords(subscribers.subList(1, 101))).isEqualTo(100);
         assertThat(subscribers.get(0).timestamps).hasSizeLessThan(1500);
+    }
+
+    @Test
+    void defersOnlyLivePartitionsOfTheSamePriorityDuringAWideBacklog() {
+        lane.network.setRate("north", "harbor", 2_000_000);
+        List<Subscriber> subscribers = subscribeAll("orders", 400);
+        Subscriber billing = subscribeAll("billing", 1).get(0);
+        IntStream.range(1, 400).forEach(index -> appendRandomRecords(index, 4));
+        lane.advanceMillis(1000);
+        Subscriber live = subscribers.get(0);
+        lane.appendRecords("orders", 0, 1, new byte[100]);
+        lane.appendRecords("billing", 0, 1, new byte[100]);
+
+        lane.advanceMillis(1000);
+        assertThat(billing.timestamps).hasSize(1);
+        lane.advanceMillis(3000);
+        assertThat(live.timestamps).isEmpty();
+        lane.advanceMillis(30_000);
+        assertThat(countRecords(subscribers)).isEqualTo(1 + 399 * 4);
+
+        lane.appendRecords("orders", 0, 1, new byte[100]);
+        lane.advanceMillis(200);
+        assertThat(live.timestamps).hasSize(2);
     }
 
     @Test
