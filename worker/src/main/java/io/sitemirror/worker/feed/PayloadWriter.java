@@ -1,6 +1,5 @@
 package io.sitemirror.worker.feed;
 
-import java.util.ArrayDeque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedOutputStream;
@@ -10,6 +9,7 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.proto.FeedEvent;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Header;

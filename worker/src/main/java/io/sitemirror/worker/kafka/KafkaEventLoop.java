@@ -1,6 +1,5 @@
 package io.sitemirror.worker.kafka;
 
-import java.util.concurrent.locks.LockSupport;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.SystemClockScheduler;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A thread that runs tasks, timers and broker I/O.

@@ -1,13 +1,10 @@
 package io.sitemirror.worker.source;
 
+import io.sitemirror.worker.feed.Compression;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import io.sitemirror.worker.feed.Compression;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -81,7 +78,8 @@ final class CompressionPolicy {
             payloadSize += size;
             incompressibleSize += rawAllowancesByTopic.getLong(entry.getKey()) >= size ? size : 0;
         }
-        if (incompressibleSize > (linkLimited ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION) * payloadSize) {
+        if (incompressibleSize
+                > (linkLimited ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION) * payloadSize) {
             sizesByTopic.forEach((topic, size) -> rawAllowancesByTopic.addTo(topic, -size));
             return new Plan(Compression.NONE, false, sizesByTopic);
         }
@@ -103,9 +101,13 @@ final class CompressionPolicy {
         if (rawAllowancesByTopic.size() > MAX_TOPICS) {
             rawAllowancesByTopic.clear();
         }
-        if (plan.compression() != Compression.NONE && size >= MIN_SAMPLE_SIZE && encodedSize > INCOMPRESSIBLE_SIZE_RATIO * size) {
-            plan.sizesByTopic().forEach((topic, topicSize) -> rawAllowancesByTopic.put(
-                    topic, Math.max(rawAllowancesByTopic.getLong(topic), RAW_BYTES_PER_SAMPLED_BYTE * topicSize)));
+        if (plan.compression() != Compression.NONE
+                && size >= MIN_SAMPLE_SIZE
+                && encodedSize > INCOMPRESSIBLE_SIZE_RATIO * size) {
+            plan.sizesByTopic()
+                    .forEach((topic, topicSize) -> rawAllowancesByTopic.put(
+                            topic,
+                            Math.max(rawAllowancesByTopic.getLong(topic), RAW_BYTES_PER_SAMPLED_BYTE * topicSize)));
         }
     }
 

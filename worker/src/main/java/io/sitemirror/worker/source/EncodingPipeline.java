@@ -52,7 +52,8 @@ final class EncodingPipeline {
         ByteBuf input = payload.duplicate();
         int size = Math.min(payload.readableBytes(), MAX_JOB_SIZE);
         payload.skipBytes(size);
-        boolean cheap = compression == Compression.NONE || (compression == Compression.FAST && size < MIN_EXPENSIVE_SIZE);
+        boolean cheap =
+                compression == Compression.NONE || (compression == Compression.FAST && size < MIN_EXPENSIVE_SIZE);
         if (cheap && !sampleDue && pendingJobCount == 0) {
             onResult.accept(encodeFrames(input, size, compression, false));
             return;

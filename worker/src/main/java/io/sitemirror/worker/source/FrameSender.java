@@ -1,20 +1,18 @@
 package io.sitemirror.worker.source;
 
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongMaps;
 import io.netty.buffer.ByteBuf;
 import io.sitemirror.worker.feed.FeedProtocol;
-import io.sitemirror.worker.feed.FrameEncoder;
 import io.sitemirror.worker.feed.PayloadWriter;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
+import it.unimi.dsi.fastutil.objects.Object2LongMaps;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -71,6 +71,7 @@ final class OutboundStream implements LogListener {
     private int priority;
     /** No fetch of the cursor has reached the end of the log, or the last one has not. */
     private boolean lagging;
+
     private boolean compacted;
 
     OutboundStream(

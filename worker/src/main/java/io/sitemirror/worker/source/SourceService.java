@@ -1,8 +1,5 @@
 package io.sitemirror.worker.source;
 
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.LinkedBlockingQueue;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
@@ -16,7 +13,9 @@ import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Runs a {@link SourceServer} on its own thread and broker connections. */
 public final class SourceService implements AutoCloseable {
@@ -50,10 +49,17 @@ public final class SourceService implements AutoCloseable {
             ObservableValue<TopicCatalog> catalog,
             ProblemRegistry problems) {
         KafkaEventLoop eventLoop = clients.startEventLoop("source");
-        int threadCount = Math.min(MAX_COMPRESSION_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+        int threadCount =
+                Math.min(MAX_COMPRESSION_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
         // Tasks are discarded only after close().
-        ExecutorService compressionExecutor = new ThreadPoolExecutor(threadCount, threadCount, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
-                task -> DaemonThreads.createThread("compression", task), new ThreadPoolExecutor.DiscardPolicy());
+        ExecutorService compressionExecutor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                task -> DaemonThreads.createThread("compression", task),
+                new ThreadPoolExecutor.DiscardPolicy());
         SourceContext context = new SourceContext(
                 site,
                 eventLoop,

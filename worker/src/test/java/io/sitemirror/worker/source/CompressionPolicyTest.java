@@ -1,12 +1,12 @@
 package io.sitemirror.worker.source;
 
-import java.util.stream.Collectors;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.feed.Compression;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -62,7 +62,9 @@ class CompressionPolicyTest {
         policy.addBlockedTime(ONE_SECOND_NANOS);
         assertThat(sendPayload(SIZE, "images")).isEqualTo(Compression.NONE);
 
-        assertThat(planPayload(Map.of("images", (long) SIZE, "orders", SIZE / 20L)).compression()).isEqualTo(Compression.FAST);
+        assertThat(planPayload(Map.of("images", (long) SIZE, "orders", SIZE / 20L))
+                        .compression())
+                .isEqualTo(Compression.FAST);
     }
 
     @Test
@@ -116,7 +118,8 @@ class CompressionPolicyTest {
     }
 
     private Compression sendPayload(int encodedSize, String... topics) {
-        CompressionPolicy.Plan plan = planPayload(Stream.of(topics).collect(Collectors.toMap(topic -> topic, topic -> (long) SIZE)));
+        CompressionPolicy.Plan plan =
+                planPayload(Stream.of(topics).collect(Collectors.toMap(topic -> topic, topic -> (long) SIZE)));
         policy.addResult(plan, topics.length * SIZE, encodedSize);
         return plan.compression();
     }

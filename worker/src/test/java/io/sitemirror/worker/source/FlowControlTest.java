@@ -117,16 +117,16 @@ class FlowControlTest {
         lane.appendRecords("orders", 0, 6000, VALUE);
         IntStream.range(1, 301).forEach(index -> lane.appendRecords("orders", index, 100, VALUE));
 
-        for (int stepCount = 0; stepCount < 100 && countRecords(subscribers.subList(1, 301)) < 27_000; stepCount++) {
-            lane.advanceMillis(500);
-            for (Subscriber subscriber : subscribers) {
+        for (int stepCount = 0; stepCount < 10_000 && countRecords(subscribers.subList(1, 301)) < 27_000; stepCount++) {
+            lane.advanceMillis(10);
+            for (Subscriber subscriber : List.of(subscribers.get(0), subscribers.get(1 + stepCount % 300))) {
                 subscriber.unblock();
                 subscriber.blocked = true;
             }
         }
 
-        System.out.println("HOT " + subscribers.get(0).timestamps.size());
-        assertThat(subscribers.get(0).timestamps).hasSizeGreaterThan(3000);
+        // Without a minimum share of the window, it would have about 1,700 records.
+        assertThat(subscribers.get(0).timestamps).hasSizeGreaterThan(2100);
     }
 
     @Test
@@ -149,24 +149,25 @@ class FlowControlTest {
     @Test
     void defersOnlyLivePartitionsOfTheSamePriorityDuringAWideBacklog() {
         lane.network.setRate("north", "harbor", 2_000_000);
-        List<Subscriber> subscribers = subscribeAll("orders", 400);
+        lane.createExportedTopic("archive", 400);
+        Subscriber orders = subscribeAll("orders", 1).get(0);
         Subscriber billing = subscribeAll("billing", 1).get(0);
-        IntStream.range(1, 400).forEach(index -> appendRandomRecords(index, 4));
+        lane.advanceMillis(2000);
+        for (int index = 0; index < 400; index++) {
+            byte[] value = new byte[4 * RECORD_SIZE];
+            random.nextBytes(value);
+            lane.appendRecords("archive", index, 1, value);
+            lane.subscribe("archive", index);
+        }
         lane.advanceMillis(1000);
-        Subscriber live = subscribers.get(0);
-        lane.appendRecords("orders", 0, 1, new byte[100]);
-        lane.appendRecords("billing", 0, 1, new byte[100]);
 
-        lane.advanceMillis(1000);
-        assertThat(billing.timestamps).hasSize(1);
-        lane.advanceMillis(3000);
-        assertThat(live.timestamps).isEmpty();
+        appendLiveRecords(4);
+        assertThat(billing.timestamps).hasSize(4);
+        assertThat(orders.timestamps).hasSize(1);
+
         lane.advanceMillis(30_000);
-        assertThat(countRecords(subscribers)).isEqualTo(1 + 399 * 4);
-
-        lane.appendRecords("orders", 0, 1, new byte[100]);
-        lane.advanceMillis(200);
-        assertThat(live.timestamps).hasSize(2);
+        appendLiveRecords(4);
+        assertThat(orders.timestamps).hasSize(8);
     }
 
     @Test
@@ -241,6 +242,14 @@ class FlowControlTest {
                         }
                     };
                 });
+    }
+
+    private void appendLiveRecords(int secondCount) {
+        for (int second = 0; second < secondCount; second++) {
+            lane.appendRecords("orders", 0, 1, new byte[100]);
+            lane.appendRecords("billing", 0, 1, new byte[100]);
+            lane.advanceMillis(1000);
+        }
     }
 
     private void appendRandomRecords(int partition, int recordCount) {

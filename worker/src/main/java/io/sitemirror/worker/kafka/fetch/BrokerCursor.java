@@ -96,6 +96,11 @@ final class BrokerCursor implements LogCursor {
         return position;
     }
 
+    /** Returns the offsets that remained after the last fetch, or a negative number before the first. */
+    long getRemainingOffsetCount() {
+        return lastStableOffset - position.offset();
+    }
+
     int getCurrentLeaderEpoch() {
         return leader.epoch();
     }

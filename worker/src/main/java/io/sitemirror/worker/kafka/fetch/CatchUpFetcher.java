@@ -20,7 +20,7 @@ import org.apache.kafka.common.requests.FetchResponse;
  *
  * <p>Each cursor is fetched at its own position, so the broker validates its leader epoch. A cursor that got nothing
  * because the response was full stays at the head of the queue; the first partition of a request gets a batch of any
- * size.
+ * size. In every second request, one cursor with a backlog may pass the queue, so that a hot partition does not finish last.
  */
 final class CatchUpFetcher extends Fetcher {
     private static final int MIN_PARTITION_LIMIT = 16;
@@ -32,6 +32,8 @@ final class CatchUpFetcher extends Fetcher {
     /** Follows the number of partitions that fit in a response, because the broker reads each one requested. */
     private int partitionLimit = MAX_PARTITION_LIMIT;
 
+    private int requestsUntilPass;
+
     CatchUpFetcher(FetchContext context, int brokerId, int connectionIndex, IsolationLevel isolation) {
         super(context, brokerId, connectionIndex, isolation);
     }
@@ -41,7 +43,16 @@ final class CatchUpFetcher extends Fetcher {
     }
 
     void addCursor(BrokerCursor cursor) {
-        queue.add(cursor);
+        if (requestsUntilPass == 0
+                && !queue.isEmpty()
+                && cursor.getRemainingOffsetCount()
+                        > Math.max(0, queue.element().getRemainingOffsetCount())) {
+            // The following request starts with the head of the queue, whose batch may need a whole response.
+            requestsUntilPass = 2;
+            queue.addFirst(cursor);
+        } else {
+            queue.add(cursor);
+        }
         scheduleFetch();
     }
 
@@ -57,6 +68,7 @@ final class CatchUpFetcher extends Fetcher {
 
     @Override
     boolean fillRequest(FetchRequestData request) {
+        requestsUntilPass = Math.max(0, requestsUntilPass - 1);
         List<BrokerCursor> deferred = new ArrayList<>();
         while (!queue.isEmpty() && inFlight.size() + deferred.size() < partitionLimit) {
             BrokerCursor cursor = queue.remove();

@@ -79,7 +79,8 @@ final class ProduceQueue {
         this.brokerId = brokerId;
         brokers = eventLoop.getBrokerClient();
         int firstIndex = FIRST_CONNECTION_INDEX + (bulk ? CONNECTION_COUNT : 0);
-        IntStream.range(firstIndex, firstIndex + (bulk ? BULK_CONNECTION_COUNT : CONNECTION_COUNT)).forEach(idleConnections::add);
+        IntStream.range(firstIndex, firstIndex + (bulk ? BULK_CONNECTION_COUNT : CONNECTION_COUNT))
+                .forEach(idleConnections::add);
     }
 
     void add(Append append) {
