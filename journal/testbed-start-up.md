@@ -24,6 +24,29 @@ archive took 16 s, after a training run. A fresh clone, which is what the demo a
 
 The `benchmark` profile keeps C2 and G1, because CPU per record is a result there.
 
+## The demo on two cores
+
+Single runs under `taskset` on two cores of a 32-core machine whose other cores were fully loaded. From the second row on, the
+load generator uses only C1. The outage was 20 s in the first two rows and 10 s in the others. The last row has a later build,
+which also starts its JVMs without bytecode verification.
+
+| Load per site | Shards (positions, copies) | Oldest checkpoint | Result |
+|---|---|---|---|
+| 300 records/s of 1 KB, 60 partitions, 400 groups (the default) | 8, 32 | 53.7 s | The backlog never drained |
+| 30 records/s of 1 KB, 6 partitions, 40 groups | 2, 4 | 13.8 s | The backlog was too small to test the budget |
+| 5 records/s of 60 KB, 6 partitions, 24 groups | 2, 4 | 10.8 s | P5 failed after North's restart |
+| **3 records/s of 100 KB, 4 partitions, 18 groups** | 2, 2 | 5.2 s | Every promise held |
+
+A tenth of the load was expected to take a tenth of the CPU. Both cores stayed saturated, because without batching each record
+causes about fifteen requests. Bytes are cheap, so the load for fewer than 8 cores keeps the default's bytes, which fill the
+budget, in a hundredth of the records. The threshold of 8 is a guess; only 2 cores were measured.
+
+## Start-up of `status`
+
+The command loads about 4,600 classes. Six runs each, in alternating groups of three, against an idle testbed: 1.23-1.54 s
+before, and 1.05-1.24 s with Jackson initialized in a second thread, the serial collector, and no flight recorder events of
+Netty. Those changes were measured only together. The JDK's TLS provider instead of BoringSSL gained nothing (1.39-1.60 s).
+
 ## One broker per site by default
 
 The default benchmark load has 9,000 partitions per site, copies included. One broker with 200,000 records in that many partitions had
