@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -22,6 +23,10 @@ abstract class BatchedLookup<T> {
 
     private final FetchContext context;
     private final int connectionIndex;
+
+    /** By broker with a request in flight. It answers serially, so more requests would queue up when it is slow. */
+    private final Map<Integer, List<Query>> deferredQueries = new HashMap<>();
+
     private List<Query> unsentQueries = new ArrayList<>();
 
     BatchedLookup(FetchContext context, int connectionIndex) {
@@ -58,12 +63,32 @@ abstract class BatchedLookup<T> {
             FetchContext.Leader leader = context.findLeader(query.partition);
             if (leader == null) {
                 query.retry.scheduleWithoutLeader(query.partition.topic(), Uuid.ZERO_UUID);
+            } else if (deferredQueries.containsKey(leader.brokerId())) {
+                deferredQueries.get(leader.brokerId()).add(query);
             } else {
                 batches.computeIfAbsent(leader.brokerId(), id -> new Batch()).addQuery(query, leader.epoch());
             }
         }
-        batches.forEach((brokerId, batch) -> context.getClient()
-                .send(brokerId, connectionIndex, createRequest(batch.partitions), batch::onResponse, batch::onFailure));
+        batches.forEach(this::sendBatch);
+    }
+
+    private void sendBatch(int brokerId, Batch batch) {
+        deferredQueries.put(brokerId, new ArrayList<>());
+        Runnable resumeQueries =
+                () -> Objects.requireNonNull(deferredQueries.remove(brokerId)).forEach(this::enqueueQuery);
+        context.getClient()
+                .send(
+                        brokerId,
+                        connectionIndex,
+                        createRequest(batch.partitions),
+                        response -> {
+                            resumeQueries.run();
+                            batch.onResponse(response);
+                        },
+                        failure -> {
+                            resumeQueries.run();
+                            batch.onFailure(failure);
+                        });
     }
 
     private final class Batch {
