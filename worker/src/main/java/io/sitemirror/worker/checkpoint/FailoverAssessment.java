@@ -1,5 +1,6 @@
 package io.sitemirror.worker.checkpoint;
 
+import java.util.Set;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.util.List;
@@ -15,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param source the only site to move groups from, or null for all
  * @param queryMs how long the response took, which bounds the time between any two summaries
  * @param elapsedMs the time from the start of the command to the start of the query
+ * @param answeredSites the sites that answered an earlier query of the command
  */
 record FailoverAssessment(
-        PositionsResponse response, String target, @Nullable String source, long queryMs, long elapsedMs) {
+        PositionsResponse response, String target, @Nullable String source, long queryMs, long elapsedMs, Set<String> answeredSites) {
+/** A source whose checkpoints are younger than this may only be replacing a worker. */
+private static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
+
     FailoverReport createReport() {
         List<String> unreachableSites = response.getSitesList().stream()
                 .filter(site -> isSource(site) && !isReachable(site))
@@ -78,12 +83,13 @@ record FailoverAssessment(
         if (remotes.stream().anyMatch(GroupSummary::getActive)) {
             return FailoverReport.State.ACTIVE_AT_SOURCE;
         }
-        boolean reachable = sources.stream().allMatch(this::isReachable);
+        boolean reachable = sources.stream().noneMatch(site -> isDark(site, local));
         if (reachable && countPositions(local, TranslationState.CLAMPED) + local.getMissingTopicsCount() > 0) {
             return FailoverReport.State.COPY_BEHIND;
         }
         if (countPositions(local, TranslationState.PENDING) + countPositions(local, TranslationState.REJECTED) > 0
-                || !remotes.stream().allMatch(remote -> isTranslated(remote, local))) {
+                || sources.stream().anyMatch(site -> !isReachable(site) && !isDark(site, local))
+|| !remotes.stream().allMatch(remote -> isTranslated(remote, local))) {
             return FailoverReport.State.CHECKPOINT_PENDING;
         }
         if (countPositions(local, TranslationState.ACTIVE) > 0) {
@@ -104,6 +110,11 @@ record FailoverAssessment(
 
     private boolean isReachable(String site) {
         return response.getCompleteSitesList().contains(site);
+    }
+
+    /** A source that stops answering during a planned move does not turn it into an unplanned one. */
+    private boolean isDark(String site, GroupSummary local) {
+        return !isReachable(site) && !answeredSites.contains(site) && local.getAgeMsOrDefault(site, Long.MAX_VALUE) > MIN_DARK_SOURCE_AGE_MS;
     }
 
     private static int countPositions(GroupSummary summary, TranslationState state) {

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.checkpoint;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.link.Requests;
@@ -62,7 +64,7 @@ public final class PositionsClient {
      */
     public FailoverReport planFailover(NamePattern groups, @Nullable String source)
             throws IOException, InterruptedException {
-        return assessFailover(groups, source, List.of(), Long.MAX_VALUE);
+        return assessFailover(groups, source, List.of(), Long.MAX_VALUE, new HashSet<>());
     }
 
     /**
@@ -77,8 +79,9 @@ public final class PositionsClient {
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         List<String> groupsToResolve = List.of();
-        while (true) {
-            FailoverReport report = assessFailover(groups, source, groupsToResolve, getElapsedMs(startNanos));
+        Set<String> answeredSites = new HashSet<>();
+while (true) {
+            FailoverReport report = assessFailover(groups, source, groupsToResolve, getElapsedMs(startNanos), answeredSites);
             if (!report.hasPendingGroups() || getElapsedMs(startNanos) >= timeout.toMillis()) {
                 return report;
             }
@@ -94,8 +97,9 @@ public final class PositionsClient {
         }
     }
 
-    private FailoverReport assessFailover(
-            NamePattern groups, @Nullable String source, List<String> groupsToResolve, long elapsedMs)
+    /** Adds the sites that answer to {@code answeredSites}. */
+private FailoverReport assessFailover(
+            NamePattern groups, @Nullable String source, List<String> groupsToResolve, long elapsedMs, Set<String> answeredSites)
             throws IOException, InterruptedException {
         long queryNanos = System.nanoTime();
         PositionsResponse response = sendRequest(PositionsRequest.newBuilder()
@@ -106,7 +110,8 @@ public final class PositionsClient {
             throw new IllegalArgumentException("The source must be one of " + response.getSitesList() + " other than "
                     + site + ", found '" + source + "'");
         }
-        return new FailoverAssessment(response, site, source, getElapsedMs(queryNanos), elapsedMs).createReport();
+        answeredSites.addAll(response.getCompleteSitesList());
+return new FailoverAssessment(response, site, source, getElapsedMs(queryNanos), elapsedMs, answeredSites).createReport();
     }
 
     private PositionsResponse sendRequest(PositionsRequest request) throws IOException, InterruptedException {

@@ -30,11 +30,12 @@ final class WaitingPositions {
     }
 
     void removeShard(ShardState state) {
-        for (TopicPartition partition : state.getPartitions()) {
-            waiters.computeIfPresent(partition, (key, partitionWaiters) -> {
+        state.getPartitions().forEach(partition -> removeWaiters(state, partition));
+}
+
+void removeWaiters(ShardState state, TopicPartition partition) {
+waiters.computeIfPresent(partition, (key, partitionWaiters) -> {
                 partitionWaiters.removeIf(waiter -> waiter.state().equals(state));
                 return partitionWaiters.isEmpty() ? null : partitionWaiters;
-            });
-        }
-    }
+            }); }
 }

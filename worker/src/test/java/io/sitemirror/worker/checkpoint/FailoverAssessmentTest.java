@@ -22,7 +22,9 @@ class FailoverAssessmentTest {
     private final SimulatedSite north = mesh.sites.get(0);
     private final SimulatedSite east = mesh.sites.get(1);
 
-    @BeforeEach
+    private Set<String> answeredSites = Set.of();
+
+@BeforeEach
     void commitBeyondTheCopy() {
         north.setEndOffset("north", 500);
         east.setEndOffset("north", 80);
@@ -64,7 +66,20 @@ class FailoverAssessmentTest {
     }
 
     @Test
-    void namesSubscriptionsThatWouldMissTheRemoteTopic() {
+    void waitsForASourceThatMissesAQueryOrFailsDuringAPlannedMove() {
+        east.setEndOffset("north", 500);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(3);
+        mesh.isolateSite(north);
+        mesh.advanceSeconds(2);
+        assertThat(assessGroup(null).state()).isEqualTo(State.CHECKPOINT_PENDING);
+
+        answeredSites = SITES;
+        mesh.advanceSeconds(20);
+        assertThat(assessGroup(null).state()).isEqualTo(State.CHECKPOINT_PENDING);
+    }
+
+    @Test void namesSubscriptionsThatWouldMissTheRemoteTopic() {
         assertThat(assessGroup(null).missedTopics()).containsExactly("north.orders");
         north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
         mesh.advanceSeconds(1);
@@ -93,7 +108,7 @@ class FailoverAssessmentTest {
                                         : inspector.describeSource(group, "east", SITES)));
             }));
         });
-        return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE)
+        return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE, answeredSites)
                 .createReport()
                 .groups()
                 .get(0);
