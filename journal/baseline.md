@@ -47,4 +47,12 @@ Rows without a commit were uncommitted trials. [position-speed.md](position-spee
 - **Fair shares per process.** Linux shares CPUs equally between sessions, so `setsid` should have imitated separate machines.
   It starved the brokers, on which every transaction waits ten times, and left up to 5 vCPUs idle.
 
-Three changes to the demo's checks are in [test-changes.md](test-changes.md).
+## Changes to the demo's checks
+
+[test-change-review.md](test-change-review.md) has their independent review.
+
+- **Weaker (`643bef8`).** After North's restart, ages from and to North count from when all of its coordinators answer
+  `OffsetFetch`, instead of from when its broker listens. No replicator can pass the earlier check. Ending the exemption per
+  offsets partition would be stricter, but the workers' own group can be in the partition that loads last.
+- **As strict (`965bf58`).** Moving consumers do not share the observer's connections.
+- **Stricter (`92809ae`).** The run with 10.2 s held P5, because only a position's oldest commit was compared with the limit.

@@ -23,7 +23,7 @@ public final class NorthOutage {
         experiment.runFor(stepInterval);
 
         experiment.printStep("Restarting North");
-        faults.startSiteAndLoadGroups(NORTH);
+        report.put("coordinator_load_s", faults.startSiteAndLoadGroups(NORTH) / 1e3);
         experiment.printStep("North's brokers have loaded their groups; waiting for the import of positions");
         if (experiment.getTestbed().getOptions().replicator().isMirrorMaker()) {
             // MirrorMaker 2 has no readiness endpoint.

@@ -49,15 +49,17 @@ public final class SiteFaults {
         checker.endOutage(Kind.SITE, getIndex(site), experiment.getTimeMs());
     }
 
-    /** Starts a site whose coordinators have long logs. Checkpoint age counts from when they answer {@code OffsetFetch}. */
-    void startSiteAndLoadGroups(String site) throws InterruptedException {
+    /** Starts a site whose coordinators have long logs. Checkpoint age counts from when they all answer {@code OffsetFetch}; returns by how many milliseconds that extends the outage. */
+    int startSiteAndLoadGroups(String site) throws InterruptedException {
         checker.beginOutage(Kind.COORDINATOR, getIndex(site), experiment.getTimeMs());
         startSite(site);
+        int startedMs = experiment.getTimeMs();
         experiment.waitUntil(
                 "the group coordinators of " + site + " answer",
                 READY_TIMEOUT,
                 () -> experiment.getWorkload().areCoordinatorsAvailable(getIndex(site)));
         checker.endOutage(Kind.COORDINATOR, getIndex(site), experiment.getTimeMs());
+        return experiment.getTimeMs() - startedMs;
     }
 
     /** Waits until the site's {@code /ready} endpoint reports that it has imported all positions. */

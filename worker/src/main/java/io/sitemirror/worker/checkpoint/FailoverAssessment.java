@@ -1,10 +1,10 @@
 package io.sitemirror.worker.checkpoint;
 
-import java.util.Set;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -19,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param answeredSites the sites that answered an earlier query of the command
  */
 record FailoverAssessment(
-        PositionsResponse response, String target, @Nullable String source, long queryMs, long elapsedMs, Set<String> answeredSites) {
-/** A source whose checkpoints are younger than this may only be replacing a worker. */
-private static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
+        PositionsResponse response,
+        String target,
+        @Nullable String source,
+        long queryMs,
+        long elapsedMs,
+        Set<String> answeredSites) {
+    /** A source whose checkpoints are younger than this may only be replacing a worker. */
+    private static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
 
     FailoverReport createReport() {
         List<String> unreachableSites = response.getSitesList().stream()
@@ -89,7 +94,7 @@ private static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
         }
         if (countPositions(local, TranslationState.PENDING) + countPositions(local, TranslationState.REJECTED) > 0
                 || sources.stream().anyMatch(site -> !isReachable(site) && !isDark(site, local))
-|| !remotes.stream().allMatch(remote -> isTranslated(remote, local))) {
+                || !remotes.stream().allMatch(remote -> isTranslated(remote, local))) {
             return FailoverReport.State.CHECKPOINT_PENDING;
         }
         if (countPositions(local, TranslationState.ACTIVE) > 0) {
@@ -114,7 +119,9 @@ private static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
 
     /** A source that stops answering during a planned move does not turn it into an unplanned one. */
     private boolean isDark(String site, GroupSummary local) {
-        return !isReachable(site) && !answeredSites.contains(site) && local.getAgeMsOrDefault(site, Long.MAX_VALUE) > MIN_DARK_SOURCE_AGE_MS;
+        return !isReachable(site)
+                && !answeredSites.contains(site)
+                && local.getAgeMsOrDefault(site, Long.MAX_VALUE) > MIN_DARK_SOURCE_AGE_MS;
     }
 
     private static int countPositions(GroupSummary summary, TranslationState state) {

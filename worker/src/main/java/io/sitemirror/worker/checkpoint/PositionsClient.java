@@ -1,7 +1,5 @@
 package io.sitemirror.worker.checkpoint;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.link.Requests;
@@ -13,7 +11,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -80,8 +80,9 @@ public final class PositionsClient {
         long startNanos = System.nanoTime();
         List<String> groupsToResolve = List.of();
         Set<String> answeredSites = new HashSet<>();
-while (true) {
-            FailoverReport report = assessFailover(groups, source, groupsToResolve, getElapsedMs(startNanos), answeredSites);
+        while (true) {
+            FailoverReport report =
+                    assessFailover(groups, source, groupsToResolve, getElapsedMs(startNanos), answeredSites);
             if (!report.hasPendingGroups() || getElapsedMs(startNanos) >= timeout.toMillis()) {
                 return report;
             }
@@ -98,8 +99,12 @@ while (true) {
     }
 
     /** Adds the sites that answer to {@code answeredSites}. */
-private FailoverReport assessFailover(
-            NamePattern groups, @Nullable String source, List<String> groupsToResolve, long elapsedMs, Set<String> answeredSites)
+    private FailoverReport assessFailover(
+            NamePattern groups,
+            @Nullable String source,
+            List<String> groupsToResolve,
+            long elapsedMs,
+            Set<String> answeredSites)
             throws IOException, InterruptedException {
         long queryNanos = System.nanoTime();
         PositionsResponse response = sendRequest(PositionsRequest.newBuilder()
@@ -111,7 +116,8 @@ private FailoverReport assessFailover(
                     + site + ", found '" + source + "'");
         }
         answeredSites.addAll(response.getCompleteSitesList());
-return new FailoverAssessment(response, site, source, getElapsedMs(queryNanos), elapsedMs, answeredSites).createReport();
+        return new FailoverAssessment(response, site, source, getElapsedMs(queryNanos), elapsedMs, answeredSites)
+                .createReport();
     }
 
     private PositionsResponse sendRequest(PositionsRequest request) throws IOException, InterruptedException {

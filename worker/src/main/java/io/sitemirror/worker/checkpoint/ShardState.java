@@ -127,8 +127,11 @@ final class ShardState {
         position.group.removePosition(position);
         positionsByPartition.computeIfPresent(position.partition, (partition, positions) -> {
             positions.remove(position);
-            return positions.isEmpty() ? null : positions; });
-if (!positionsByPartition.containsKey(position.partition)) { waitingPositions.removeWaiters(this, position.partition); }
+            return positions.isEmpty() ? null : positions;
+        });
+        if (!positionsByPartition.containsKey(position.partition)) {
+            waitingPositions.removeWaiters(this, position.partition);
+        }
     }
 
     /** Deleting a topic deletes its offsets, so a position without one may belong to a new incarnation. */

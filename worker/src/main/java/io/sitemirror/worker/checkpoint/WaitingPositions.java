@@ -31,11 +31,12 @@ final class WaitingPositions {
 
     void removeShard(ShardState state) {
         state.getPartitions().forEach(partition -> removeWaiters(state, partition));
-}
+    }
 
-void removeWaiters(ShardState state, TopicPartition partition) {
-waiters.computeIfPresent(partition, (key, partitionWaiters) -> {
-                partitionWaiters.removeIf(waiter -> waiter.state().equals(state));
-                return partitionWaiters.isEmpty() ? null : partitionWaiters;
-            }); }
+    void removeWaiters(ShardState state, TopicPartition partition) {
+        waiters.computeIfPresent(partition, (key, partitionWaiters) -> {
+            partitionWaiters.removeIf(waiter -> waiter.state().equals(state));
+            return partitionWaiters.isEmpty() ? null : partitionWaiters;
+        });
+    }
 }

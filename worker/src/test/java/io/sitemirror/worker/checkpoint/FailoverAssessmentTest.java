@@ -24,7 +24,7 @@ class FailoverAssessmentTest {
 
     private Set<String> answeredSites = Set.of();
 
-@BeforeEach
+    @BeforeEach
     void commitBeyondTheCopy() {
         north.setEndOffset("north", 500);
         east.setEndOffset("north", 80);
@@ -79,7 +79,8 @@ class FailoverAssessmentTest {
         assertThat(assessGroup(null).state()).isEqualTo(State.CHECKPOINT_PENDING);
     }
 
-    @Test void namesSubscriptionsThatWouldMissTheRemoteTopic() {
+    @Test
+    void namesSubscriptionsThatWouldMissTheRemoteTopic() {
         assertThat(assessGroup(null).missedTopics()).containsExactly("north.orders");
         north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
         mesh.advanceSeconds(1);
