@@ -29,7 +29,12 @@ has lost records before common ones, and a binary search that lands there copies
 The first version validated the common record only if it had the reported epoch. Real brokers showed a missed record when
 it had an earlier one. `DivergenceSearchTest` now draws the epochs of both histories at random.
 
-The design assumed that a running worker always exits after a restore, because it knows higher epochs. `LostTailIT` failed
-on a loaded machine: a starting broker reported that the topic did not exist, the worker forgot its epochs, and its cursors
-continued. A source now closes its data-lane connections when a broker answers after a second in which none did and a
-request failed, so that every stream is validated again.
+The design assumed that a running worker always exits after a restore, because its fetches have higher epochs. `LostTailIT` failed
+on a loaded machine: while no broker answered, Kafka's client bootstrapped again and forgot its epochs, and the cursors continued.
+That run had copied every record, so the test was changed to accept a surviving worker. That was wrong too: in a later run, the
+survivor's idle sink never noticed that its copy had lost two records. Each event loop now keeps the highest epochs itself and compares every
+metadata response with them, and the test requires the exit again.
+
+A worker still survives a restore after which no epoch is lower. A source therefore closes its data-lane connections when a broker
+answers after a second in which none did and a request failed, so that every stream is validated again. A truncated copy
+whose epoch is exactly the former one is noticed only at its next append or marker renewal.

@@ -1,5 +1,8 @@
 package io.sitemirror.worker.kafka;
 
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.TopicIdPartition;
+import java.util.function.ObjIntConsumer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +20,8 @@ public final class TopicMetadata extends Metadata {
 
     private final Set<String> topics = new HashSet<>();
     private final List<Runnable> updateListeners = new ArrayList<>();
+    private final MaxLeaderEpochs maxEpochs = new MaxLeaderEpochs();
+    private ObjIntConsumer<TopicIdPartition> epochDecreaseListener = (partition, maxEpoch) -> {};
     private int notifiedVersion;
 
     TopicMetadata(LogContext logContext) {
@@ -32,6 +37,18 @@ public final class TopicMetadata extends Metadata {
 
     public void removeTopic(String topic) {
         topics.remove(topic);
+        maxEpochs.removeTopic(topic);
+    }
+
+    /** Sets the receiver of a partition whose leader epoch has decreased, and of its maximum. It must not send requests. */
+    public void setEpochDecreaseListener(ObjIntConsumer<TopicIdPartition> listener) {
+        epochDecreaseListener = listener;
+    }
+
+    @Override
+    public synchronized void update(int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMs) {
+        super.update(requestVersion, response, isPartialUpdate, nowMs);
+        response.data().topics().forEach(topic -> maxEpochs.recordTopic(topic, epochDecreaseListener));
     }
 
     /** Runs {@code listener} on the event loop after each metadata response. */

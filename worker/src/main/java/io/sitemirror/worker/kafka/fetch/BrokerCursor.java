@@ -167,10 +167,6 @@ final class BrokerCursor implements LogCursor {
         }
         if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
             lookUpOffset(LogReader.EARLIEST_TIMESTAMP, this::compareWithLogStart);
-        } else if ((data.errorCode() == Errors.UNKNOWN_LEADER_EPOCH.code()
-                        || data.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code())
-                && retry.isBackoffAtMaximum()) {
-            checkEpochRegression(leader.epoch(), this::failOnRestoredCluster);
         } else if (data.errorCode() != Errors.NONE.code()) {
             retryFetch(Errors.forCode(data.errorCode()).exception());
         } else if (FetchResponse.isDivergingEpoch(data)) {
@@ -252,12 +248,6 @@ final class BrokerCursor implements LogCursor {
                         retryFetch(null);
                     }
                 });
-    }
-
-    /** Kafka's metadata cache never accepts a lower epoch, and all other state of this process is equally outdated. */
-    private void failOnRestoredCluster() {
-        throw new IllegalStateException("All brokers report a leader epoch below " + leader.epoch() + " for "
-                + partition + ", so the cluster was restored to an earlier state. Restart the worker.");
     }
 
     private void compareWithLogEnd(long endOffset) {

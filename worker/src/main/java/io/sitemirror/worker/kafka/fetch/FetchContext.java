@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.fetch;
 
+import org.apache.kafka.common.TopicIdPartition;
 import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.TopicMetadata;
@@ -46,6 +47,7 @@ final class FetchContext {
     private final EpochRegressionCheck regressionCheck;
     private final Duration fetchInterval;
     private final int firstConnectionIndex;
+    private boolean restoreCheckPending;
 
     FetchContext(KafkaEventLoop eventLoop, Duration fetchInterval, int firstConnectionIndex) {
         this.eventLoop = eventLoop;
@@ -53,6 +55,7 @@ final class FetchContext {
         this.firstConnectionIndex = firstConnectionIndex;
         metadata = eventLoop.getBrokerClient().getMetadata();
         regressionCheck = new EpochRegressionCheck(eventLoop.getBrokerClient());
+        metadata.setEpochDecreaseListener(this::checkForRestoredCluster);
     }
 
     Scheduler getScheduler() {
@@ -107,10 +110,6 @@ final class FetchContext {
             this.onError = onError;
         }
 
-        boolean isBackoffAtMaximum() {
-            return backoffMs == MAX_BACKOFF_MS;
-        }
-
         void resetBackoff() {
             backoffMs = INITIAL_BACKOFF_MS;
         }
@@ -139,6 +138,21 @@ final class FetchContext {
                 onError.accept(error);
             }
         }
+    }
+
+    /** After a restore, all state of this process is outdated. One stale broker can report many topics, so checks do not overlap. */
+    private void checkForRestoredCluster(TopicIdPartition partition, int maxEpoch) {
+        if (restoreCheckPending) {
+            return;
+        }
+        restoreCheckPending = true;
+        eventLoop.execute(() -> regressionCheck.checkEpoch(partition, maxEpoch, regressed -> {
+            restoreCheckPending = false;
+            if (regressed) {
+                throw new IllegalStateException("All brokers report a leader epoch below " + maxEpoch + " for "
+                        + partition.topicPartition() + ", so the cluster was restored to an earlier state. Restart the worker.");
+            }
+        }));
     }
 
     private @Nullable KafkaException findTopicError(String topic, Uuid expectedId) {
