@@ -4,7 +4,6 @@ import static io.sitemirror.testbed.launcher.Testbed.EAST;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static io.sitemirror.testbed.topics.SiteClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.testbed.launcher.Role;
 import io.sitemirror.testbed.launcher.Testbed;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.common.ElectionType;
@@ -119,32 +117,19 @@ class LostTailIT extends ThreeSiteTestBase {
         sendInNewEpochs("b", 4);
         testbed.startWorker(EAST, 0);
 
-        superviseNorthUntil(() -> {
-            for (SiteClient site : List.of(east, harbor)) {
-                site.assertValues("north.reused", 0, "00", "a0", "a1", "a2", "b0", "b1", "b2", "b3");
-            }
+        waitUntil(() -> assertThat(testbed.getProcessUsage())
+                .as("processes after the exit of the worker that knew the higher epochs")
+                .noneMatch(process ->
+                        process.role() == Role.WORKER && process.site().equals(NORTH)));
+        testbed.startWorker(NORTH, 0);
 
-            harbor.assertValues("north.restored", 0, "0", "1", "a2", "a3", "b2", "b3", "b4");
-            harbor.waitForLostOffsets("origin_diverged", "north.restored-0", 2, 3);
-            north.assertValues("harbor.restored", 0, "0", "1", "a2", "a3");
-        });
-    }
+        for (SiteClient site : List.of(east, harbor)) {
+            site.assertValues("north.reused", 0, "00", "a0", "a1", "a2", "b0", "b1", "b2", "b3");
+        }
 
-    /**
-     * Restarts North's worker if it exits. It does so if it still knows the higher leader epochs, but not if a starting
-     * broker's empty metadata has made it forget them.
-     */
-    private static void superviseNorthUntil(Runnable assertions) {
-        CompletableFuture<Void> result = CompletableFuture.runAsync(assertions, task -> new Thread(task).start());
-        await().forever().pollInSameThread().dontCatchUncaughtExceptions().until(() -> {
-            if (testbed.getProcessUsage().stream()
-                    .noneMatch(process ->
-                            process.role() == Role.WORKER && process.site().equals(NORTH))) {
-                testbed.startWorker(NORTH, 0);
-            }
-            return result.isDone();
-        });
-        result.join();
+        harbor.assertValues("north.restored", 0, "0", "1", "a2", "a3", "b2", "b3", "b4");
+        harbor.waitForLostOffsets("origin_diverged", "north.restored-0", 2, 3);
+        north.assertValues("harbor.restored", 0, "0", "1", "a2", "a3");
     }
 
     /** Returns the names at North of its topic and of its copy of Harbor's, which both have two records. */

@@ -35,7 +35,8 @@ final class MaxLeaderEpochs {
             }
         }
         if (decreasedIndex >= 0) {
-            onDecrease.accept(new TopicIdPartition(topic.topicId(), decreasedIndex, topic.name()), epochs[decreasedIndex]);
+            onDecrease.accept(
+                    new TopicIdPartition(topic.topicId(), decreasedIndex, topic.name()), epochs[decreasedIndex]);
         }
     }
 

@@ -1,15 +1,15 @@
 package io.sitemirror.worker.kafka;
 
-import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.TopicIdPartition;
-import java.util.function.ObjIntConsumer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /** Cached brokers and partition leaders for the topics that one event loop uses. It never auto-creates a topic. */
@@ -46,7 +46,8 @@ public final class TopicMetadata extends Metadata {
     }
 
     @Override
-    public synchronized void update(int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMs) {
+    public synchronized void update(
+            int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMs) {
         super.update(requestVersion, response, isPartialUpdate, nowMs);
         response.data().topics().forEach(topic -> maxEpochs.recordTopic(topic, epochDecreaseListener));
     }

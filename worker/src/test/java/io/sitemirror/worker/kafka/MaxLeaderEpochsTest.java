@@ -32,10 +32,15 @@ class MaxLeaderEpochsTest {
     }
 
     private void recordEpochs(long topicId, int... epochs) {
-        MetadataResponseTopic topic = new MetadataResponseTopic().setName("orders").setTopicId(new Uuid(0, topicId));
+        MetadataResponseTopic topic =
+                new MetadataResponseTopic().setName("orders").setTopicId(new Uuid(0, topicId));
         for (int index = 0; index < epochs.length; index++) {
-            topic.partitions().add(new MetadataResponsePartition().setPartitionIndex(index).setLeaderEpoch(epochs[index]));
+            topic.partitions()
+                    .add(new MetadataResponsePartition()
+                            .setPartitionIndex(index)
+                            .setLeaderEpoch(epochs[index]));
         }
-        maxEpochs.recordTopic(topic, (partition, epoch) -> decreases.add(partition.topicPartition() + " below " + epoch));
+        maxEpochs.recordTopic(
+                topic, (partition, epoch) -> decreases.add(partition.topicPartition() + " below " + epoch));
     }
 }

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.kafka.fetch;
 
-import org.apache.kafka.common.TopicIdPartition;
 import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.TopicMetadata;
@@ -13,6 +12,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CorruptRecordException;
@@ -149,8 +149,9 @@ final class FetchContext {
         eventLoop.execute(() -> regressionCheck.checkEpoch(partition, maxEpoch, regressed -> {
             restoreCheckPending = false;
             if (regressed) {
-                throw new IllegalStateException("All brokers report a leader epoch below " + maxEpoch + " for "
-                        + partition.topicPartition() + ", so the cluster was restored to an earlier state. Restart the worker.");
+                throw new IllegalStateException(
+                        "All brokers report a leader epoch below " + maxEpoch + " for " + partition.topicPartition()
+                                + ", so the cluster was restored to an earlier state. Restart the worker.");
             }
         }));
     }
