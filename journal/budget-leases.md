@@ -95,3 +95,30 @@ violated P5 for groups' first positions around the end of the warm-up (11.2 and 
   needs a generation above all that the leader had seen while the worker was a member. A term also ends at a new generation
   after 6 s without a proof.
 - **A freeze of 7 s** followed each leader change while a site was dark. A successor now redivides the valid rates that it knows.
+- **Evicted workers as the successor's witnesses.** The mirror image of seed 3225, which a run of 100,000 seeds found only once
+  it no longer stopped at its first failure: 9 seeds, up to 147% of the budget. A successor took any request from a peer site as
+  proof that the old leader had lost that site, even one from an evicted worker. It now needs the same confirmation, which adds a
+  round trip to a change of leader.
+- **A revived leader.** Seeds 2529 and 90864 (111% and 103%): workers followed a successor and then returned to the old leader,
+  which had missed that term and took their acknowledgements for an unbroken authority. Requests now name the owner's
+  generation, and count only if the leader was confirmed in that one.
+- **A recreated lease.** Seed 29010 used 82%: a killed worker's request arrived after its lease had expired, and the new lease
+  could not be recognized as evicted, so it blocked its rate for 6 s. The leader now remembers the holders of expired leases.
+
+## The cost of moving shares
+
+Seed 58557 used 94.9% at 180 ms. A steady worker finished catching up, and its share then followed the noise of its load. Every
+move idles the moved rate for a round trip, and an increase below 5% of a share also waited for the holder's next request.
+
+| Variant (use over 3 s, both directions) | Seeds | Seed 58557 | Worst | 1st percentile | Mean |
+|---|---|---|---|---|---|
+| Before | 1,500 | 94.9 | 95.6 | 96.20 | 97.32 |
+| Increases above 0.4% of the budget are sent at once | 5,000 | 96.6 | 95.7 | 96.42 | 97.42 |
+| That, from 0.2% | 5,000 | 96.4 | 95.7 | 96.45 | 97.44 |
+| That, and decreases are reported from 0.5% instead of 2% | 1,500 | 96.5 | 95.6 | 96.35 | 97.48 |
+| That, and the steady rate is 87% of the arrivals instead of 90% | 5,000 | 96.4 | 95.3 | 96.46 | 97.43 |
+| That, and demand changes below 6% are not reported | 5,000 | 95.6 | 95.5 | 96.50 | 97.50 |
+| **That, and small backlogs drain in 0.85 s instead of 0.6 s** | 5,000 | 96.7 | 96.0 | 96.80 | 97.49 |
+| The last two together | 5,000 | 96.9 | 95.9 | 96.87 | 97.58 |
+
+The longer drain time lengthens a steady worker's queue during another's backlog, by arithmetic from about 60 to 85 ms.

@@ -64,3 +64,9 @@ eviction and no rebalance. Pausing each of three brokers for 16 s caused none ei
 - **SyncGroup confirms an assignment.** A coordinator that is still loading answers every heartbeat with success.
 - **Generations are not monotonic**: Kafka deletes an empty group. The directory therefore accepts a lower generation
   once nobody has confirmed the higher one for 2 s.
+
+## A lost wake-up
+
+Seed 7819 took 0.31 s instead of 0.29 s after a worker left. Both peers heard of the rebalance while a heartbeat was in flight,
+which the coordinator had answered just before, so they waited for their next tick. Such a heartbeat is now repeated at once.
+[scaling.md](scaling.md#false-evictions) has the false evictions of a wide site.

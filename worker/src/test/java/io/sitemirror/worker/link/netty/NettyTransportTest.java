@@ -1,5 +1,6 @@
 package io.sitemirror.worker.link.netty;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -55,6 +56,19 @@ class NettyTransportTest extends TransportFixture {
                 .allSatisfy(
                         wireSize -> assertThat((double) wireSize / payloadSize).isBetween(1.05, 1.5));
     }
+
+@Test
+void defersATaskWhileItsThreadIsBusy() throws IOException {
+NettyTransport transport = startNode("north", PLAINTEXT).transport();
+CompletableFuture<Boolean> released = new CompletableFuture<>();
+CompletableFuture<Boolean> ranAfterRelease = new CompletableFuture<>();
+transport.getPacers().getScheduler().execute(released::join);
+
+transport.runAfterPendingEvents(Runnable::run, () -> ranAfterRelease.complete(released.isDone()));
+released.complete(true);
+
+assertThat(ranAfterRelease).succeedsWithin(TIMEOUT).isEqualTo(true);
+}
 
     @Test
     void pacesAConnectionWhoseLinkIsAddedLater() throws Exception {
