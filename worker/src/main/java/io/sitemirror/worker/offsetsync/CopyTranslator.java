@@ -20,6 +20,7 @@ final class CopyTranslator extends PartitionTranslator {
     private final @Nullable AdoptedPrefix prefix;
     private Uuid originTopicId;
     private OffsetMap storedMap;
+private UnmappedTail unmappedTail;
     /** The stored version from which {@code search} was derived. */
     private @Nullable SyncVersion validatedVersion;
 
@@ -38,7 +39,7 @@ final class CopyTranslator extends PartitionTranslator {
         this.headers = new HeaderSearch(reader, log, headerBudget, this::onLookupComplete);
         this.originTopicId = originTopicId;
         this.prefix = prefix;
-        this.storedMap = storedMap;
+        this.storedMap = storedMap; this.unmappedTail = new UnmappedTail(reader, this::onLookupComplete);
     }
 
     void setOriginTopicId(Uuid topicId) {
@@ -73,7 +74,7 @@ final class CopyTranslator extends PartitionTranslator {
 
     @Override
     void discardDerivedState() {
-        headers.clear();
+        headers.clear(); unmappedTail = new UnmappedTail(reader, this::onLookupComplete);
         search = null;
         validatedVersion = null;
         validating = false;
@@ -100,7 +101,7 @@ final class CopyTranslator extends PartitionTranslator {
         }
         long mappedEndOffset = currentSearch.map().progress().copyEndOffset();
         long clampedOffset = log.clampToEnd(readEndOffset);
-        if (clampedOffset == LocalLog.PENDING || (clampedOffset == readEndOffset && readEndOffset > mappedEndOffset)) {
+        if (clampedOffset == LocalLog.PENDING || (clampedOffset == readEndOffset && readEndOffset > mappedEndOffset && !unmappedTail.hasNoRecords(mappedEndOffset, readEndOffset, log.getLeaderEpoch()))) {
             return null;
         }
         return currentSearch.map().segments().isEmpty()
