@@ -31,7 +31,8 @@ final class ShardAssignor {
      * @param generation the generation in which it had {@code ownedShards}
      * @param ownedShards shard indexes by pool name
      * @param capacityPercent the percentage of an equal share that it can take over from running workers
-     * @param disconnected the verdict of its {@link ConnectivityMonitor}; it is then eligible only if no other worker is
+     * @param disconnected the verdict of its {@link ConnectivityMonitor}; it then gets no shards, unless most workers
+     *     are disconnected, whose load the others could not carry
      */
     record Member(
             WorkerInfo worker,
@@ -113,7 +114,7 @@ final class ShardAssignor {
         List<Member> connectedMembers = eligibleMembers.stream()
                 .filter(member -> !member.disconnected())
                 .toList();
-        Pool pool = new Pool(name, shardCount, connectedMembers.isEmpty() ? eligibleMembers : connectedMembers);
+        Pool pool = new Pool(name, shardCount, 2 * connectedMembers.size() < eligibleMembers.size() ? eligibleMembers : connectedMembers);
         pool.retainOwnedShards();
         pools.add(pool);
     }
