@@ -64,14 +64,84 @@ A worker's reserve is 1% of the budget divided by the workers: 8 kB/s at Harbor 
 Harbor's three seeds. One seed had 154 connections, received 67-98 kB/s from them and sent 10-14 kB/s, so handshakes timed out and
 were retried. The equal division assumes that load is spread over the workers, which is false for seeds and for the leader.
 
-Raising the budget to 40 Gbit/s for 30 s did not get the topics across. Not tried: exponential backoff after a handshake
-timeout, a larger reserve for seeds and the leader, and listing every worker as a seed.
+Raising the budget to 40 Gbit/s for 30 s did not get the topics across. 
 
 The site's membership also became unstable: Harbor's leader evicted live workers that "send no heartbeats", and reached generation 174
 within seven minutes. Its rebalances stopped 27 s after the budget was removed by a configuration reload. New topics then crossed the link
-within 11 s, but 2-4% of the copies did not arrive in the remaining 115 s. The cause of that stall is unknown. Workers still logged
+within 11 s, but 2-4% of the copies did not arrive in the remaining 115 s. Workers still logged
 66 evictions for missing heartbeats, and a few TCP connection timeouts. Above 256 machines the test network can delay the first
 packet to a peer by seconds, so it may have contributed to both failures.
+
+### Reproduction on one machine
+
+180 whole workers in four JVMs, with three brokers and no link delay, collapse in the same way on about 7 cores. So does
+`WideStartTest`, with 12 workers per site that have the same reserves and only a transport, a membership and a budget.
+
+| Change, each on top of the previous | `WideStartTest` | 180 whole workers |
+|---|---|---|
+| None | Not run | Nothing crossed the link in 100 s |
+| First flights are sent a few at a time, newest first | No assignment crossed in 30 s | Nothing crossed |
+| They also wait for the leases and assignments of open connections | Complete after about 30 s | Not run |
+| Workers pass the first remote assignments around their ring | Complete after 11 s | Complete within 30 s |
+
+Wrong guess: that completing handshakes would suffice. Connections then opened, but new handshakes took the rate that their first
+message needed. The goal is one complete lease connection: it gives all of Harbor's workers leases, which pay for the rest. The
+peers' leases follow within 7 s. A later [safety fix](budget-leases.md#leaders-without-a-coordinator) added a round trip on the
+reserve, and the test now takes 20-24 s on a busy machine, including its set-up.
+
+Rejected on paper: a larger reserve costs the same fraction of every recovery and leaves the seeds overloaded. A reserve for the
+seeds needs to know them, but a seed address may be an alias. Exponential backoff would delay every return of the link.
+
+| Cost at 180 workers | Before | After |
+|---|---|---|
+| Checkpoint connections of a position owner: to every owner, or only to that of the same shard | 200 | 4 |
+| Link threads of all workers under load; the first figure is without a budget | 7.0 cores | 3.0 cores |
+| Link thread of Harbor's leader: every lease visited per request, or per batch of 17 ms | 0.25-0.40 cores | 0.15-0.20 cores |
+
+The pacer also read the kernel's statistics of every socket every 5 ms. Nearly idle ones are now read every 100 ms; that gain
+was not measured by itself.
+
+### False evictions
+
+An observer counted 2.5 s of silence from the moment that a peer became its neighbor, and moved on to the next worker for each one
+that it suspected. Every eviction changes the ring and so creates new neighbors. `FalseEvictionTest`, with 30 workers:
+
+| Fault | Evictions before | When silence counts only after a first heartbeat |
+|---|---|---|
+| One worker is cut off from its peers | 32 | At most 6 |
+| A new worker's first connections take 4 s | 5 | 0 |
+
+A worker that is paused before anyone has heard it now costs the 6 s session timeout. Two more causes were found by reading. Ticks
+were counted on the membership thread while heartbeats waited on the busy link thread, and the kernel's connect timeout arrived as
+the exception of a refused connection. Not chosen: a rebalance as a probe before each eviction, because a pending rebalance blocks
+the confirmations that leases need.
+
+### The stall
+
+The cause in that run remains unproven. Wrong guess: a lost wake-up under many rebalances. The old code with 180 workers, the budget
+removed by a reload, 231 forced evictions and six pauses of 6 workers copied everything, with a longest lag of 7.4 s.
+
+The design did have two unbounded stalls, which match that run's connection timeouts and its share of one or two workers in 60.
+Both come from taking "reaches the group coordinator" for "works".
+
+| Fault | Before | Now |
+|---|---|---|
+| A sink cannot reach one origin worker | Those partitions stall until the path returns | Another origin worker serves them within 10 s (`UnreachableOwnerTest`) |
+| A worker cannot reach a site, or anyone | It keeps its shards, or regains them after an eviction | It gives them up after 23 s (`DirectoryTest`) |
+
+Checkpoints and leases have only one possible server, so a broken path between exactly two workers still stalls them.
+
+## 50 workers per site on separate machines
+
+[performance.md](../docs/performance.md#50-workers-per-site) has the figures. Start-up, membership and the records held. P5 did not:
+
+- After a takeover just before the load stopped, the last commit of a few real consumers never reached another site. The same
+  happened once after the backlog. The probable cause was found by reading and reproduced in `OffsetSyncScenarioTest`: a slow fence
+  repeats its marker, the second marker lands after the sink's last append, and a consumer commits past it. The offset map ends
+  before that offset, so the commit waited for an append that never came. The translator now reads that tail. The run was not repeated.
+- From 16 s after the link's return, position transactions at North and Harbor timed out, and North's fences got
+  `CONCURRENT_TRANSACTIONS` for about 10 s. The lag from East to North, which has no budget, reached 15 s at p99. Two brokers for 45
+  workers were probably overloaded, but they were not profiled.
 
 ## The test setup
 

@@ -114,7 +114,10 @@ final class ShardAssignor {
         List<Member> connectedMembers = eligibleMembers.stream()
                 .filter(member -> !member.disconnected())
                 .toList();
-        Pool pool = new Pool(name, shardCount, 2 * connectedMembers.size() < eligibleMembers.size() ? eligibleMembers : connectedMembers);
+        Pool pool = new Pool(
+                name,
+                shardCount,
+                2 * connectedMembers.size() < eligibleMembers.size() ? eligibleMembers : connectedMembers);
         pool.retainOwnedShards();
         pools.add(pool);
     }

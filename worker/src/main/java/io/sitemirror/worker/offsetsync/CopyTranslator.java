@@ -20,7 +20,7 @@ final class CopyTranslator extends PartitionTranslator {
     private final @Nullable AdoptedPrefix prefix;
     private Uuid originTopicId;
     private OffsetMap storedMap;
-private UnmappedTail unmappedTail;
+    private UnmappedTail unmappedTail;
     /** The stored version from which {@code search} was derived. */
     private @Nullable SyncVersion validatedVersion;
 
@@ -39,7 +39,8 @@ private UnmappedTail unmappedTail;
         this.headers = new HeaderSearch(reader, log, headerBudget, this::onLookupComplete);
         this.originTopicId = originTopicId;
         this.prefix = prefix;
-        this.storedMap = storedMap; this.unmappedTail = new UnmappedTail(reader, this::onLookupComplete);
+        this.storedMap = storedMap;
+        this.unmappedTail = new UnmappedTail(reader, this::onLookupComplete);
     }
 
     void setOriginTopicId(Uuid topicId) {
@@ -74,7 +75,8 @@ private UnmappedTail unmappedTail;
 
     @Override
     void discardDerivedState() {
-        headers.clear(); unmappedTail = new UnmappedTail(reader, this::onLookupComplete);
+        headers.clear();
+        unmappedTail = new UnmappedTail(reader, this::onLookupComplete);
         search = null;
         validatedVersion = null;
         validating = false;
@@ -101,7 +103,10 @@ private UnmappedTail unmappedTail;
         }
         long mappedEndOffset = currentSearch.map().progress().copyEndOffset();
         long clampedOffset = log.clampToEnd(readEndOffset);
-        if (clampedOffset == LocalLog.PENDING || (clampedOffset == readEndOffset && readEndOffset > mappedEndOffset && !unmappedTail.hasNoRecords(mappedEndOffset, readEndOffset, log.getLeaderEpoch()))) {
+        if (clampedOffset == LocalLog.PENDING
+                || (clampedOffset == readEndOffset
+                        && readEndOffset > mappedEndOffset
+                        && !unmappedTail.hasNoRecords(mappedEndOffset, readEndOffset, log.getLeaderEpoch()))) {
             return null;
         }
         return currentSearch.map().segments().isEmpty()

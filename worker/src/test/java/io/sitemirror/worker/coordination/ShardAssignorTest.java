@@ -77,14 +77,19 @@ class ShardAssignorTest {
     }
 
     @Test
-void disconnectedMajorityKeepsItsShare() {
-List<WorkerInfo> workers = createWorkers(3);
-List<Member> members = workers.stream().map(worker -> Member.of(worker, ORIGINS, null).withCapacity(WarmUp.FULL_CAPACITY_PERCENT, !worker.equals(workers.get(0)))).toList();
+    void disconnectedMajorityKeepsItsShare() {
+        List<WorkerInfo> workers = createWorkers(3);
+        List<Member> members = workers.stream()
+                .map(worker -> Member.of(worker, ORIGINS, null)
+                        .withCapacity(WarmUp.FULL_CAPACITY_PERCENT, !worker.equals(workers.get(0))))
+                .toList();
 
-assertBalanced(workers, ShardAssignor.assignShards("north", 1, IDENTITY, members).positionOwners());
-}
+        assertBalanced(
+                workers,
+                ShardAssignor.assignShards("north", 1, IDENTITY, members).positionOwners());
+    }
 
-/** Compares the pools that {@code after} has. */
+    /** Compares the pools that {@code after} has. */
     static Set<WorkerInfo> findPreviousOwnersOfMovedShards(SiteAssignment before, SiteAssignment after) {
         Set<WorkerInfo> workers = new HashSet<>();
         ShardPools.getOwners(after).forEach((pool, owners) -> {

@@ -44,22 +44,23 @@ class OffsetSyncScenarioTest {
     }
 
     @Test
-void convertsACommitAfterAMarkerThatTheSinkHasNotNoticed() {
-copy.appendMarker(SimulatedSyncSite.PRODUCER, true);
+    void convertsACommitAfterAMarkerThatTheSinkHasNotNoticed() {
+        copy.appendMarker(SimulatedSyncSite.PRODUCER, true);
 
-assertThat(toOrigin(12, -1)).isEqualTo(createPosition(110));
-}
+        assertThat(toOrigin(12, -1)).isEqualTo(createPosition(110));
+    }
 
-@Test
-void waitsForTheMapOfRecordsThatFollowAnUnnoticedMarker() {
-copy.appendMarker(SimulatedSyncSite.PRODUCER, true);
-site.syncWritesLost = true;
-copyRecords(110, 111);
+    @Test
+    void waitsForTheMapOfRecordsThatFollowAnUnnoticedMarker() {
+        copy.appendMarker(SimulatedSyncSite.PRODUCER, true);
+        site.syncWritesLost = true;
+        copyRecords(110, 111);
 
-assertThat(toOrigin(13, -1)).isNull();
-}
+        assertThat(toOrigin(13, -1)).isNull();
+    }
 
-@Test void consumerAtTheEndHasNotPassedRecordsThatWereNeverCopied() {
+    @Test
+    void consumerAtTheEndHasNotPassedRecordsThatWereNeverCopied() {
         recorder.recordLoss(createPosition(200));
 
         assertThat(toOrigin(11, -1)).isEqualTo(createPosition(110));

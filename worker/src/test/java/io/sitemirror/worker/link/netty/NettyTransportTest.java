@@ -1,6 +1,5 @@
 package io.sitemirror.worker.link.netty;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,18 +57,18 @@ class NettyTransportTest extends TransportFixture {
                         wireSize -> assertThat((double) wireSize / payloadSize).isBetween(1.05, 1.5));
     }
 
-@Test
-void defersATaskWhileItsThreadIsBusy() throws IOException {
-NettyTransport transport = startNode("north", PLAINTEXT).transport();
-CompletableFuture<Boolean> released = new CompletableFuture<>();
-CompletableFuture<Boolean> ranAfterRelease = new CompletableFuture<>();
-transport.getPacers().getScheduler().execute(released::join);
+    @Test
+    void defersATaskWhileItsThreadIsBusy() throws IOException {
+        NettyTransport transport = startNode("north", PLAINTEXT).transport();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        CompletableFuture<Boolean> ranAfterRelease = new CompletableFuture<>();
+        transport.getPacers().getScheduler().execute(released::join);
 
-transport.runAfterPendingEvents(Runnable::run, () -> ranAfterRelease.complete(released.isDone()));
-released.complete(true);
+        transport.runAfterPendingEvents(Runnable::run, () -> ranAfterRelease.complete(released.isDone()));
+        released.complete(true);
 
-assertThat(ranAfterRelease).succeedsWithin(TIMEOUT).isEqualTo(true);
-}
+        assertThat(ranAfterRelease).succeedsWithin(TIMEOUT).isEqualTo(true);
+    }
 
     @Test
     void pacesAConnectionWhoseLinkIsAddedLater() throws Exception {
