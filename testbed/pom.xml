@@ -43,6 +43,27 @@
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
       </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default</id>
+            <configuration>
+              <groups>shared-testbed</groups>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- The shared testbed runs until its JVM ends, and would take CPU time from these tests. -->
+            <id>own-testbeds</id>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+            <configuration>
+              <excludedGroups>shared-testbed</excludedGroups>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.testing;
 
+import org.junit.jupiter.api.Tag;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
@@ -14,5 +15,6 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 @Target(ElementType.TYPE)
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(SharedTestbed.class)
+@Tag(SharedTestbed.LOCK)
 @ResourceLock(SharedTestbed.LOCK)
 public @interface InjectsFaults {}
