@@ -21,13 +21,15 @@ batch, and takes it from the copy's tail at a takeover.
 
 A mismatch is reported only if the broker accepts the position, because the broker's own divergence is exact for a compacted
 topic too. That divergence can name a reused epoch, so every divergence now searches the copy for the last common record,
-and the next subscription validates it. Comparing records in every search would be wrong: after an earlier unclean election the copy
-has lost records before common ones, and a binary search that lands there copies the later ones again.
+and the next subscription validates it. Comparing records in every search would repeat those that compaction has removed.
 
 ## Wrong guesses
 
 The first version validated the common record only if it had the reported epoch. Real brokers showed a missed record when
 it had an earlier one. `DivergenceSearchTest` now draws the epochs of both histories at random.
+
+A review found two duplicates. A timestamp below -1 is -1 in the copy, so its fingerprint differed at a takeover. And a search
+after a second loss could land among the records of the first, which precede common ones; it now takes one segment at a time.
 
 The design assumed that a running worker always exits after a restore, because its fetches have higher epochs. `LostTailIT` failed
 on a loaded machine: while no broker answered, Kafka's client bootstrapped again and forgot its epochs, and the cursors continued.

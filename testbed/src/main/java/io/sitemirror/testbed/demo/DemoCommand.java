@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -82,6 +83,10 @@ public final class DemoCommand implements Callable<Integer> {
         if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_DEFAULT_LOAD
                 && Stream.concat(SMALL_MACHINE_OPTIONS.keySet().stream(), Stream.of("--rate", "--broker-property"))
                         .noneMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
+            spec.commandLine()
+                    .getErr()
+                    .println("Fewer than " + MIN_CORE_COUNT_FOR_DEFAULT_LOAD
+                            + " cores are available; using a lighter load: " + new TreeMap<>(SMALL_MACHINE_OPTIONS));
             SMALL_MACHINE_OPTIONS.forEach((name, value) -> spec.findOption(name).setValue(value));
             options.setTestbedCustomizer(builder -> builder.brokerProperty("offsets.topic.num.partitions", "2")
                     .brokerProperty("transaction.state.log.num.partitions", "1"));

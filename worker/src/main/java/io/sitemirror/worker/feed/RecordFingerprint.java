@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Identifies an origin record even if a restore from a snapshot has reused its coordinates. */
 public record RecordFingerprint(OriginHeader coordinates, long timestamp, int checksum) {
+    public RecordFingerprint {
+        // A copy stores every negative timestamp as -1.
+        timestamp = Math.max(timestamp, -1);
+    }
+
     public static RecordFingerprint of(OriginHeader coordinates, LogRecord record) {
         return new RecordFingerprint(coordinates, record.timestamp(), computeChecksum(record.key(), record.value()));
     }

@@ -111,6 +111,11 @@ final class BatchingSyncRecorder implements SyncRecorder {
         }
 
         @Override
+        public List<Long> getSegmentStartOffsets() {
+            return builder.getSegmentStartOffsets();
+        }
+
+        @Override
         public void recordStart(OriginPosition position) {
             if (!position.equals(builder.getOriginEnd())) {
                 builder.startSegment(position);

@@ -53,6 +53,10 @@ final class OffsetMapBuilder {
                         .orElse(0);
     }
 
+    List<Long> getSegmentStartOffsets() {
+        return segments.stream().map(Segment::copyOffset).toList();
+    }
+
     void startSegment(OriginPosition start) {
         List<Segment> extended = new ArrayList<>(segments);
         extended.add(new Segment(copyEndOffset, start, new LogPosition(originEndLeaderEpoch, originEndOffset)));

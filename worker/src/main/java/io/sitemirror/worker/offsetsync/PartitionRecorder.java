@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ public interface PartitionRecorder {
     default long getStreamStartOffset() {
         return 0;
     }
+
+    /** Returns the copy offsets of the recent calls of {@link #recordStart}, also by earlier owners. */
+    List<Long> getSegmentStartOffsets();
 
     /** Returns the copy offset at which the stored syncs ended when this recorder was opened. */
     long getStoredEndOffset();

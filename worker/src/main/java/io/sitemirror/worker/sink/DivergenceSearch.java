@@ -11,6 +11,7 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.runtime.Cancellable;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
@@ -40,6 +41,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
     private long endOffset;
     private long probeOffset;
     private long distance = 1;
+    private List<Long> segmentStartOffsets = List.of();
     private OriginPosition commonEnd;
     private @Nullable RecordFingerprint lastCommonRecord;
     private boolean endsWithinReportedEpoch;
@@ -59,11 +61,12 @@ final class DivergenceSearch implements LogListener, Cancellable {
     }
 
     /** Searches the given copy offsets. If no record there is common, copying resumes at {@code streamStartOffset}. */
-    void start(long copyStartOffset, long copyEndOffset, long streamStartOffset) {
+    void start(long copyStartOffset, long copyEndOffset, long streamStartOffset, List<Long> segmentStarts) {
+        segmentStartOffsets = segmentStarts;
         comparingSearch = () -> {
             DivergenceSearch search = new DivergenceSearch(scope, origin, divergence.withoutEpoch(), onResult);
             operation = search;
-            search.start(copyStartOffset, copyEndOffset, streamStartOffset);
+            search.start(copyStartOffset, copyEndOffset, streamStartOffset, segmentStarts);
         };
         startOffset = copyStartOffset;
         endOffset = copyEndOffset;
@@ -117,6 +120,10 @@ final class DivergenceSearch implements LogListener, Cancellable {
     private void continueSearch() {
         if (startOffset < endOffset) {
             probeOffset = Math.max(endOffset - distance, startOffset + (endOffset - startOffset) / 2);
+            // An earlier segment ends with lost records, so the search enters it only if this one has no common record.
+            for (long segmentStart : segmentStartOffsets) {
+                probeOffset = segmentStart < endOffset ? Math.max(probeOffset, segmentStart) : probeOffset;
+            }
             distance = Math.min(2 * distance, endOffset);
             operation = scope.context()
                     .reader()

@@ -81,7 +81,7 @@ final class OriginComparison implements FeedListener, Cancellable {
     private boolean equalsCopy(OriginRecord record) {
         return record.offset() == header.offset()
                 && record.leaderEpoch() == header.leaderEpoch()
-                && record.timestamp() == copied.timestamp()
+                && Math.max(record.timestamp(), -1) == copied.timestamp()
                 && Objects.equals(record.key(), copied.key())
                 && Objects.equals(record.value(), copied.value());
     }

@@ -324,7 +324,10 @@ final class PartitionWriter implements FencedLog.Listener {
                 });
         operation = search;
         search.start(
-                getAdoptedEndOffset(), copyEndOffset, getSession().recorder().getStreamStartOffset());
+                getAdoptedEndOffset(),
+                copyEndOffset,
+                getSession().recorder().getStreamStartOffset(),
+                getSession().recorder().getSegmentStartOffsets());
     }
 
     private void continueIfIdle() {

@@ -110,6 +110,36 @@ class DivergenceSearchTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"-1", "-5"})
+    void copiesRecordsWithNegativeTimestampsOnceAcrossTakeovers(long timestamp) {
+        for (int index = 0; index < 3; index++) {
+            fixture.origin.appendRecord(
+                    0, timestamp, null, ByteBuffer.allocate(Integer.BYTES).putInt(0, valueCount++));
+        }
+        copyWithNewWorker();
+        copyWithNewWorker();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 4", "3, 1, 5", "3, 3, 5", "3, 8, 4", "3, 8, 5", "20, 2, 5"})
+    void copiesEachRecordOnceIfARestoredOriginLosesItsTail(int keptCount, int lostCount, int lostEpoch) {
+        appendRecords(10);
+        List<OriginRecord> snapshot = List.copyOf(fixture.origin.getRecords(0));
+        fixture.origin.replaceLog(0, snapshot, 4);
+        appendRecords(30);
+        copyWithNewWorker();
+        fixture.origin.replaceLog(0, snapshot, 4);
+        appendRecords(keptCount);
+        List<OriginRecord> keptRecords = List.copyOf(fixture.origin.getRecords(0));
+        fixture.origin.replaceLog(0, keptRecords, lostEpoch);
+        appendRecords(lostCount);
+        copyWithNewWorker();
+        fixture.origin.replaceLog(0, keptRecords, 6);
+        appendRecords(2);
+        copyWithNewWorker();
+    }
+
     private void appendRecords(int count) {
         for (int index = 0; index < count; index++) {
             fixture.origin.appendRecord(

@@ -10,8 +10,10 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -21,6 +23,7 @@ import org.apache.kafka.common.TopicIdPartition;
 final class InMemorySyncs {
     private record Progress(long copyEndOffset, OriginPosition position, boolean afterAppend) {}
 
+    private final Map<TopicIdPartition, List<Long>> segmentStarts = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, Progress> progress = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, Map<Long, Long>> appends = new ConcurrentHashMap<>();
 
@@ -98,7 +101,13 @@ final class InMemorySyncs {
         }
 
         @Override
+        public List<Long> getSegmentStartOffsets() {
+            return segmentStarts.computeIfAbsent(partition, unused -> new CopyOnWriteArrayList<>());
+        }
+
+        @Override
         public void recordStart(OriginPosition start) {
+            getSegmentStartOffsets().add(copyEndOffset);
             progress.put(partition, new Progress(copyEndOffset, start, false));
         }
 
