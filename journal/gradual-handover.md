@@ -27,7 +27,7 @@ the two mechanisms were not measured separately.
 
 | Machine, `--scale` | Joining, `b55275c` | `989e942` | Rolling restart, `b55275c` | `989e942` |
 |---|---|---|---|---|
-| 20 vCPUs, 0.25 | not run | 0.42 | not run | 0.94 |
+| 20 vCPUs, 0.25; the old commit ran while the machine was far busier | 3.14 | 0.42 | 8.10 | 0.94 |
 | 8 vCPUs, 0.03 | 1.83 | 1.27 | 1.49 | 0.49 |
 | 8 slower vCPUs, 0.03; P5 violated in both | 2.52 | 2.54 | 3.30 | 1.49 |
 | 16 oversubscribed vCPUs, 0.25; P5 violated in both | 2.54 | 1.87 | 5.52 | 3.39 |
