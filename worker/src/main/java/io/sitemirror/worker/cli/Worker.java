@@ -53,7 +53,7 @@ final class Worker {
     private final long startNanos = System.nanoTime();
 
     /**
-     * Starts all components without waiting for brokers or other sites.
+     * Starts all components even if the brokers or other sites are unreachable.
      *
      * @return a future that completes with a message if the worker must exit
      * @throws IOException if the TLS files are unusable or an address cannot be bound
@@ -62,12 +62,12 @@ final class Worker {
         String site = localSite.name();
         ObservableValue<MirrorConfig> config = new ObservableValue<>(localSite.config());
         ProblemRegistry problems = new ProblemRegistry();
-        KafkaClients clients = localSite.createKafkaClients();
         WorkerInfo self = new WorkerInfo(addresses.advertised(), new SecureRandom().nextLong());
 
         // Both addresses are bound first, so that a worker that cannot start never takes shards from the others.
         NettyTransport transport = register(NettyTransport.start(site, config, addresses.listen(), problems));
         HttpEndpoints http = register(HttpEndpoints.bind(addresses.http()));
+        KafkaClients clients = localSite.createKafkaClients().withResponsiveBootstrapServers();
         Admin admin = clients.createAdmin("admin");
         components.push(() -> admin.close(Duration.ZERO));
         KafkaClients catalogClients = clients.withShortRequestTimeout();

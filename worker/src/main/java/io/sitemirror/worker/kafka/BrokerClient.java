@@ -124,8 +124,7 @@ public final class BrokerClient {
             int timeoutMs,
             Consumer<R> onResponse,
             Consumer<KafkaException> onFailure) {
-        long nowMs = Time.SYSTEM.milliseconds();
-        Node node = findNode(brokerId, connectionIndex, nowMs);
+        Node node = findNode(brokerId, connectionIndex, Time.SYSTEM.milliseconds());
         if (node == null) {
             fail(
                     onFailure,
@@ -135,6 +134,12 @@ public final class BrokerClient {
                                     : "Broker " + brokerId + " is not in the cluster metadata"));
             return;
         }
+        sendToNode(node, request, timeoutMs, onResponse, onFailure);
+    }
+
+    /** Like {@link #send}, also for a bootstrap server, whose negative ID can equal {@link #ANY_BROKER}. */
+    <R extends AbstractResponse> void sendToNode(Node node, AbstractRequest.Builder<?> request, int timeoutMs, Consumer<R> onResponse, Consumer<KafkaException> onFailure) {
+        long nowMs = Time.SYSTEM.milliseconds();
         ClientRequest clientRequest = client.newClientRequest(
                 node.idString(),
                 request,

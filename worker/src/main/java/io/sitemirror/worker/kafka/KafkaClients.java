@@ -36,6 +36,13 @@ public final class KafkaClients {
         return new KafkaClients(properties);
     }
 
+    /** Returns a factory whose clients omit a bootstrap server that is frozen now. Blocks for at most 2 s. */
+    public KafkaClients withResponsiveBootstrapServers() {
+        Map<String, Object> properties = new HashMap<>(siteProperties);
+        BootstrapProbe.findResponsiveServers(this).ifPresent(servers -> properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, String.join(",", servers)));
+        return new KafkaClients(properties);
+    }
+
     /** Returns a mutable copy of the client properties, with the client ID {@code sitemirror-<name>} by default. */
     public Map<String, Object> createProperties(String name) {
         Map<String, Object> properties = new HashMap<>(DEFAULT_PROPERTIES);
