@@ -49,9 +49,7 @@ final class NodeLauncher implements AutoCloseable {
 
     synchronized void startNode(Node node) {
         requireOpen(node);
-        List<String> jvmOptions = new ArrayList<>(new ClassArchives(options, directory).getJvmOptions(node));
-        jvmOptions.addAll(options.jvmOptions().getOrDefault(node.role(), List.of()));
-        processes.startProcess(node, () -> getProgram(node).prepareCommand(node).toCommandLine(jvmOptions));
+        processes.startProcess(node, () -> createCommandLine(node));
     }
 
     void waitUntilListening(List<Node> nodes) {
@@ -68,6 +66,19 @@ final class NodeLauncher implements AutoCloseable {
             Io.deleteTree(directory.getSitesFile());
             nodes.parallelStream().forEach(node -> Io.deleteTree(directory.getDataDirectory(node)));
         }
+    }
+
+    private List<String> createCommandLine(Node node) {
+        List<String> jvmOptions = new ArrayList<>(new ClassArchives(options, directory).getJvmOptions(node));
+        jvmOptions.addAll(options.jvmOptions().getOrDefault(node.role(), List.of()));
+        List<String> commandLine = new ArrayList<>();
+        if (options.workerIsolation() && node.role() != Role.SHAPER) {
+            // The shaper then carries every request of the workers, and would time all of them out if it waited for a
+            // core.
+            commandLine.addAll(List.of("nice", "-n", node.role() == Role.WORKER ? "8" : "12"));
+        }
+        commandLine.addAll(getProgram(node).prepareCommand(node).toCommandLine(jvmOptions));
+        return commandLine;
     }
 
     /** Fails as soon as any of {@code nodes} exits, because the others may depend on it. */

@@ -48,7 +48,8 @@ final class BootstrapProbe {
         for (Node server : servers) {
             brokers.sendToNode(
                     server,
-                    new MetadataRequest.Builder(List.of(), false), brokers.getRequestTimeoutMs(),
+                    new MetadataRequest.Builder(List.of(), false),
+                    brokers.getRequestTimeoutMs(),
                     response -> addResponsiveServer(server, servers.size()),
                     failure -> result.complete(Optional.empty()));
         }

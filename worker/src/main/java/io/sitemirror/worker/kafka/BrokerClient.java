@@ -138,7 +138,12 @@ public final class BrokerClient {
     }
 
     /** Like {@link #send}, also for a bootstrap server, whose negative ID can equal {@link #ANY_BROKER}. */
-    <R extends AbstractResponse> void sendToNode(Node node, AbstractRequest.Builder<?> request, int timeoutMs, Consumer<R> onResponse, Consumer<KafkaException> onFailure) {
+    <R extends AbstractResponse> void sendToNode(
+            Node node,
+            AbstractRequest.Builder<?> request,
+            int timeoutMs,
+            Consumer<R> onResponse,
+            Consumer<KafkaException> onFailure) {
         long nowMs = Time.SYSTEM.milliseconds();
         ClientRequest clientRequest = client.newClientRequest(
                 node.idString(),

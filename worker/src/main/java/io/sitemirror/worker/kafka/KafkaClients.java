@@ -39,7 +39,9 @@ public final class KafkaClients {
     /** Returns a factory whose clients omit a bootstrap server that is frozen now. Blocks for at most 2 s. */
     public KafkaClients withResponsiveBootstrapServers() {
         Map<String, Object> properties = new HashMap<>(siteProperties);
-        BootstrapProbe.findResponsiveServers(this).ifPresent(servers -> properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, String.join(",", servers)));
+        BootstrapProbe.findResponsiveServers(this)
+                .ifPresent(servers ->
+                        properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, String.join(",", servers)));
         return new KafkaClients(properties);
     }
 

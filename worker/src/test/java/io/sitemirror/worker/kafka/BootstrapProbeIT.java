@@ -13,7 +13,10 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class BootstrapProbeIT {
-    private final String broker = EmbeddedKafka.getShared().getClientProperties().get("bootstrap.servers").toString();
+    private final String broker = EmbeddedKafka.getShared()
+            .getClientProperties()
+            .get("bootstrap.servers")
+            .toString();
     private final String port = broker.substring(broker.lastIndexOf(':'));
     private final List<String> aliases = List.of("127.0.0.1" + port, "localhost" + port);
 
@@ -23,13 +26,15 @@ class BootstrapProbeIT {
             String silent = "127.0.0.1:" + socket.getLocalPort();
 
             // The probe has a timeout, which a JVM that is still loading its classes can exceed.
-            waitUntil(() -> assertThat(probeServers(silent, aliases.get(0), aliases.get(1)).orElse(List.of()))
+            waitUntil(() -> assertThat(
+                            probeServers(silent, aliases.get(0), aliases.get(1)).orElse(List.of()))
                     .containsExactlyInAnyOrderElementsOf(aliases));
             assertThat(probeServers(silent, broker)).isEmpty();
         }
     }
 
     private static Optional<List<String>> probeServers(String... servers) {
-        return BootstrapProbe.findResponsiveServers(new KafkaClients(Map.of("bootstrap.servers", String.join(",", servers))));
+        return BootstrapProbe.findResponsiveServers(
+                new KafkaClients(Map.of("bootstrap.servers", String.join(",", servers))));
     }
 }
