@@ -24,6 +24,7 @@ public final class PartitionHistory {
     private final int[] readTimesMs;
     private final IntArrayList acknowledgementTimesMs = new IntArrayList();
     private int acknowledgedCount;
+    private int pendingEndCheckCount;
     private long lastAcknowledgedOffset = -1;
 
     PartitionHistory(RunState run, int id, int origin, TopicPartition partition, boolean compacted) {
@@ -102,6 +103,11 @@ public final class PartitionHistory {
             int lagMs = getAgeMs(sequence, nowMs);
             run.windows.forEach(window -> window.recordCopyLag(origin, site, lagMs));
         }
+    }
+
+    /** Counts comparisons with the end offset that have started or, if {@code count} is negative, ended. */
+    public synchronized void addPendingEndChecks(int count) {
+        pendingEndCheckCount += count;
     }
 
     /** Checks a position against the end offset that a broker returned after it returned the position. */
@@ -202,7 +208,7 @@ public final class PartitionHistory {
 
     /** Returns how many reads and position lookups must still complete before {@link #finish} can succeed. */
     synchronized long countOutstanding() {
-        long outstandingCount = 0;
+        long outstandingCount = pendingEndCheckCount;
         for (int site = 0; site < logs.length; site++) {
             outstandingCount += logs[site].getDeferredLookupCount();
             for (IsolationLevel isolation : IsolationLevel.values()) {

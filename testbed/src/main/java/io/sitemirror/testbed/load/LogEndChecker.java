@@ -42,6 +42,7 @@ final class LogEndChecker {
     }
 
     void checkPositions(Map<PartitionHistory, Long> positions) {
+        positions.keySet().forEach(partition -> partition.addPendingEndChecks(1));
         startAttempts(positions.entrySet().stream()
                 .map(entry -> new Check(entry.getKey(), entry.getValue(), new EndOffsetQuery()))
                 .toList());
@@ -108,11 +109,13 @@ final class LogEndChecker {
         if (check.query().isAttemptComplete()) {
             check.query()
                     .getEndOffset(check.position())
-                    .ifPresentOrElse(
-                            endOffset -> check.partition()
-                                    .checkPositionWithinLog(site, check.position(), endOffset, clock.getTimeMs()),
-                            () -> scheduleRetry(check));
+                    .ifPresentOrElse(endOffset -> finishCheck(check, endOffset), () -> scheduleRetry(check));
         }
+    }
+
+    private void finishCheck(Check check, long endOffset) {
+        check.partition().checkPositionWithinLog(site, check.position(), endOffset, clock.getTimeMs());
+        check.partition().addPendingEndChecks(-1);
     }
 
     private void scheduleRetry(Check check) {
