@@ -73,8 +73,11 @@ public final class ChaosCommand implements Callable<Integer> {
         options.getLoad().selectVariantBySeed();
         options.getLoad().setRequestTimeout(CLIENT_REQUEST_TIMEOUT);
         options.setDefaultNodeCounts(NODES_PER_SITE, NODES_PER_SITE);
-        if (options.getBrokerCount() < NODES_PER_SITE || options.getWorkerCount() < 2) {
-            throw new IllegalArgumentException("chaos needs --brokers 3 or more and --workers 2 or more");
+        if (options.getWorkerCount() < 2) {
+            throw new IllegalArgumentException("chaos needs --workers 2 or more");
+        }
+        if (options.getBrokerCount() < NODES_PER_SITE && kinds.stream().anyMatch(kind -> kind.getScope() == FaultKind.Scope.BROKER)) {
+            throw new IllegalArgumentException("chaos needs --brokers 3 or more, or --kinds without broker faults");
         }
         if (faultCount < 1 && spec.commandLine().getParseResult().hasMatchedOption("--faults")) {
             throw new IllegalArgumentException("--faults must be at least 1, but is " + faultCount);

@@ -2,6 +2,8 @@ package io.sitemirror.testbed.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testbed.testing.StopsSharedTestbed;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sitemirror.testbed.TestbedMain;
@@ -13,23 +15,18 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A short run of {@code chaos}. Bounds on time and rate need idle cores, so only the command itself checks them. */
-@org.junit.jupiter.api.condition.EnabledIfSystemProperty(
-        named = "chaos",
-        matches = "true",
-        disabledReason = "Nine brokers and six workers can time out on two shared cores; enable with -Dchaos.")
+/**
+ * A short run of {@code chaos}. Bounds on time and rate need idle cores, so only the command itself checks them. Nine brokers
+ * saturate a few cores even without faults, so a small machine runs one broker per site and no broker faults.
+ */
+@StopsSharedTestbed
 class ChaosIT {
-    private static final List<String> KINDS = List.of(
-            "kill-worker",
-            "pause-worker",
-            "isolate-worker",
-            "kill-all-workers",
-            "pause-budget-leader",
-            "pause-coordinator",
-            "empty-disk",
-            "one-way-link",
-            "dark-site");
-
+    private static final boolean REPLICATED = Runtime.getRuntime().availableProcessors() >= 8;
+    private static final String SIZE_OPTIONS = REPLICATED ? "--rate 30 --partitions 6 --groups 30"
+            : "--rate 10 --partitions 3 --groups 12 --brokers 1 --broker-property offsets.topic.num.partitions=3";
+    private static final List<String> KINDS = Stream.of(FaultKind.KILL_WORKER, FaultKind.PAUSE_WORKER, FaultKind.ISOLATE_WORKER, FaultKind.KILL_ALL_WORKERS,
+            FaultKind.PAUSE_BUDGET_LEADER, FaultKind.PAUSE_COORDINATOR, FaultKind.EMPTY_DISK, FaultKind.ONE_WAY_LINK, FaultKind.DARK_SITE)
+            .filter(kind -> REPLICATED || kind.getScope() != FaultKind.Scope.BROKER).map(FaultKind::toString).toList();
     private static final Set<ViolationKind> TIMING_VIOLATIONS = Set.of(
             ViolationKind.WRITE_BLOCKED,
             ViolationKind.CHECKPOINT_TOO_OLD,
@@ -40,7 +37,7 @@ class ChaosIT {
     void copiesEachRecordOnceAndSkipsNoPositionUnderFaults() throws IOException {
         StringWriter output = new StringWriter();
         String arguments =
-                "chaos --seed 4 --rate 30 --partitions 6 --groups 30 --workers 2 --keep-going --json --dir target/chaos --kinds "
+                "chaos --seed 4 " + SIZE_OPTIONS + " --workers 2 --keep-going --json --dir target/chaos --kinds "
                         + String.join(",", KINDS);
 
         TestbedMain.createCommandLine().setOut(new PrintWriter(output)).execute(arguments.split(" "));

@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.testing;
 
+import org.junit.jupiter.api.extension.BeforeAllCallback;
 import io.sitemirror.testbed.launcher.ProcessUsage;
 import io.sitemirror.testbed.launcher.Role;
 import io.sitemirror.testbed.launcher.Testbed;
@@ -25,6 +26,16 @@ import org.junit.platform.commons.support.AnnotationSupport;
  */
 final class SharedTestbed extends TypeBasedParameterResolver<Testbed> implements AfterEachCallback {
     static final String LOCK = "shared-testbed";
+
+    static final class StopCallback implements BeforeAllCallback {
+        @Override
+        public void beforeAll(ExtensionContext context) {
+            Fixture fixture = context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).remove(LOCK, Fixture.class);
+            if (fixture != null) {
+                fixture.close();
+            }
+        }
+    }
 
     private record Fixture(Testbed testbed, Map<String, LinkShape> initialShapes, String initialConfig)
             implements AutoCloseable {
