@@ -19,8 +19,14 @@ alternating runs with Java 17, on a shared 32-vCPU machine with a load average o
 | **C1 and serial collector (the `small` profile)** | 2.8-3.4 | 3.9-4.8 | 152-163 |
 | The same with a static class-data sharing archive | 1.9-2.2 | 2.9-3.2 | 156 |
 
-Class-data sharing looked like the obvious gain, and is not used. It saves about 1.3 s of CPU per broker, but creating the 66 MB
+Class-data sharing looked like the obvious gain, and is not used for a first start. It saves about 1.3 s of CPU per broker, but creating the 66 MB
 archive took 16 s, after a training run. A fresh clone, which is what the demo and CI run on, would be slower.
+
+A long `chaos` run restarts about 150 JVMs, so it does archive the running processes' classes (`jcmd VM.cds`). That took 23 s on
+8 busy cores and 58 s on 8 saturated ones. Its gain per restart was not measured again.
+
+The `small` profile also skips bytecode verification. Together with transparent huge pages, which the profile does not set, that
+shortened the time until `chaos` starts its groups from 28 s to 21 and 25 s on 8 cores (single runs).
 
 The `benchmark` profile keeps C2 and G1, because CPU per record is a result there.
 

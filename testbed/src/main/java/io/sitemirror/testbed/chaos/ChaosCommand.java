@@ -76,7 +76,8 @@ public final class ChaosCommand implements Callable<Integer> {
         if (options.getWorkerCount() < 2) {
             throw new IllegalArgumentException("chaos needs --workers 2 or more");
         }
-        if (options.getBrokerCount() < NODES_PER_SITE && kinds.stream().anyMatch(kind -> kind.getScope() == FaultKind.Scope.BROKER)) {
+        if (options.getBrokerCount() < NODES_PER_SITE
+                && kinds.stream().anyMatch(kind -> kind.getScope() == FaultKind.Scope.BROKER)) {
             throw new IllegalArgumentException("chaos needs --brokers 3 or more, or --kinds without broker faults");
         }
         if (faultCount < 1 && spec.commandLine().getParseResult().hasMatchedOption("--faults")) {

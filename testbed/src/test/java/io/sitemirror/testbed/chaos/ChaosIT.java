@@ -2,17 +2,17 @@ package io.sitemirror.testbed.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testbed.testing.StopsSharedTestbed;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sitemirror.testbed.TestbedMain;
 import io.sitemirror.testbed.checker.ViolationKind;
+import io.sitemirror.testbed.testing.StopsSharedTestbed;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -22,11 +22,22 @@ import org.junit.jupiter.api.Test;
 @StopsSharedTestbed
 class ChaosIT {
     private static final boolean REPLICATED = Runtime.getRuntime().availableProcessors() >= 8;
-    private static final String SIZE_OPTIONS = REPLICATED ? "--rate 30 --partitions 6 --groups 30"
+    private static final String SIZE_OPTIONS = REPLICATED
+            ? "--rate 30 --partitions 6 --groups 30"
             : "--rate 10 --partitions 3 --groups 12 --brokers 1 --broker-property offsets.topic.num.partitions=3";
-    private static final List<String> KINDS = Stream.of(FaultKind.KILL_WORKER, FaultKind.PAUSE_WORKER, FaultKind.ISOLATE_WORKER, FaultKind.KILL_ALL_WORKERS,
-            FaultKind.PAUSE_BUDGET_LEADER, FaultKind.PAUSE_COORDINATOR, FaultKind.EMPTY_DISK, FaultKind.ONE_WAY_LINK, FaultKind.DARK_SITE)
-            .filter(kind -> REPLICATED || kind.getScope() != FaultKind.Scope.BROKER).map(FaultKind::toString).toList();
+    private static final List<String> KINDS = Stream.of(
+                    FaultKind.KILL_WORKER,
+                    FaultKind.PAUSE_WORKER,
+                    FaultKind.ISOLATE_WORKER,
+                    FaultKind.KILL_ALL_WORKERS,
+                    FaultKind.PAUSE_BUDGET_LEADER,
+                    FaultKind.PAUSE_COORDINATOR,
+                    FaultKind.EMPTY_DISK,
+                    FaultKind.ONE_WAY_LINK,
+                    FaultKind.DARK_SITE)
+            .filter(kind -> REPLICATED || kind.getScope() != FaultKind.Scope.BROKER)
+            .map(FaultKind::toString)
+            .toList();
     private static final Set<ViolationKind> TIMING_VIOLATIONS = Set.of(
             ViolationKind.WRITE_BLOCKED,
             ViolationKind.CHECKPOINT_TOO_OLD,
@@ -36,9 +47,8 @@ class ChaosIT {
     @Test
     void copiesEachRecordOnceAndSkipsNoPositionUnderFaults() throws IOException {
         StringWriter output = new StringWriter();
-        String arguments =
-                "chaos --seed 4 " + SIZE_OPTIONS + " --workers 2 --keep-going --json --dir target/chaos --kinds "
-                        + String.join(",", KINDS);
+        String arguments = "chaos --seed 4 " + SIZE_OPTIONS
+                + " --workers 2 --keep-going --json --dir target/chaos --kinds " + String.join(",", KINDS);
 
         TestbedMain.createCommandLine().setOut(new PrintWriter(output)).execute(arguments.split(" "));
 

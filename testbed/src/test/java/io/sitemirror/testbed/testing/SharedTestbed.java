@@ -1,6 +1,5 @@
 package io.sitemirror.testbed.testing;
 
-import org.junit.jupiter.api.extension.BeforeAllCallback;
 import io.sitemirror.testbed.launcher.ProcessUsage;
 import io.sitemirror.testbed.launcher.Role;
 import io.sitemirror.testbed.launcher.Testbed;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
@@ -30,7 +30,9 @@ final class SharedTestbed extends TypeBasedParameterResolver<Testbed> implements
     static final class StopCallback implements BeforeAllCallback {
         @Override
         public void beforeAll(ExtensionContext context) {
-            Fixture fixture = context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).remove(LOCK, Fixture.class);
+            Fixture fixture = context.getRoot()
+                    .getStore(ExtensionContext.Namespace.GLOBAL)
+                    .remove(LOCK, Fixture.class);
             if (fixture != null) {
                 fixture.close();
             }
