@@ -1,9 +1,9 @@
 package io.sitemirror.worker.kafka;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ObjIntConsumer;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.TopicIdPartition;
@@ -19,7 +19,7 @@ public final class TopicMetadata extends Metadata {
     private static final long MAX_AGE_MS = 30_000;
 
     private final Set<String> topics = new HashSet<>();
-    private final List<Runnable> updateListeners = new ArrayList<>();
+    private final List<Runnable> updateListeners = new CopyOnWriteArrayList<>();
     private final MaxLeaderEpochs maxEpochs = new MaxLeaderEpochs();
     private ObjIntConsumer<TopicIdPartition> epochDecreaseListener = (partition, maxEpoch) -> {};
     private int notifiedVersion;
@@ -52,7 +52,7 @@ public final class TopicMetadata extends Metadata {
         response.data().topics().forEach(topic -> maxEpochs.recordTopic(topic, epochDecreaseListener));
     }
 
-    /** Runs {@code listener} on the event loop after each metadata response. */
+    /** Runs {@code listener} on the event loop after each metadata response. Any thread may call this method. */
     public void addUpdateListener(Runnable listener) {
         updateListeners.add(listener);
     }
