@@ -75,7 +75,9 @@ final class NodeLauncher implements AutoCloseable {
         if (options.workerIsolation() && node.role() != Role.SHAPER) {
             // The shaper then carries every request of the workers, and would time all of them out if it waited for a
             // core.
-            commandLine.addAll(List.of("nice", "-n", node.role() == Role.WORKER ? "8" : "12"));
+            commandLine.addAll(List.of("nice", "-n", "5"));
+            // A privileged worker would otherwise reset the nice value of its threads.
+            jvmOptions.add("-XX:ThreadPriorityPolicy=0");
         }
         commandLine.addAll(getProgram(node).prepareCommand(node).toCommandLine(jvmOptions));
         return commandLine;

@@ -27,7 +27,7 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
         List<String> jvmOptions =
                 new ArrayList<>(List.of("@" + Classpaths.resolveInCheckout("bin/worker.jvm-options")));
         if (options.jvmProfile() == JvmProfile.SMALL) {
-            jvmOptions.add("-XX:-UseG1GC");
+            jvmOptions.addAll(List.of("-XX:-UseG1GC", "-XX:NewSize=24m"));
             jvmOptions.addAll(JavaCommand.FAST_START_OPTIONS);
         }
         if (options.workerIsolation()) {
