@@ -3,6 +3,7 @@ package io.sitemirror.testbed.chaos;
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.checker.HistoryChecker;
 import io.sitemirror.testbed.checker.OutageLog;
+import io.sitemirror.testbed.launcher.Testbed;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,7 @@ final class RoundRunner {
         } finally {
             executor.shutdownNow();
         }
+        Testbed.SITES.forEach(site -> WorkerFaults.requireRunningWorkers(experiment.getTestbed(), site));
         int endMs = experiment.getTimeMs();
         int convergenceMs = experiment.waitUntilCopiesAreCurrent() - endMs;
         OutageLog outages = experiment.getChecker().getOutages();
@@ -110,6 +112,9 @@ final class RoundRunner {
     }
 
     private void injectFault(Fault fault, FaultContext context) throws InterruptedException {
+        if (fault.kind().getScope() == FaultKind.Scope.WORKERS || fault.kind().getScope() == FaultKind.Scope.SITE) {
+            WorkerFaults.requireRunningWorkers(context.testbed, context.site);
+        }
         WorkerFaults workers = new WorkerFaults(context);
         NetworkFaults network = new NetworkFaults(context);
 

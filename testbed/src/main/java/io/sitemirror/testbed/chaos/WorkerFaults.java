@@ -1,5 +1,7 @@
 package io.sitemirror.testbed.chaos;
 
+import io.sitemirror.testbed.launcher.Role;
+import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.worker.status.SiteStatus;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -20,6 +22,18 @@ final class WorkerFaults {
     WorkerFaults(FaultContext context) {
         this.context = context;
         workerCount = context.testbed.getOptions().workerCount();
+    }
+
+    /** Throws if a worker of {@code site} has exited by itself, which the restarts of a later fault would hide. */
+    static void requireRunningWorkers(Testbed testbed, String site) {
+        long runningCount = testbed.getProcessUsage().stream()
+                .filter(process ->
+                        process.role() == Role.WORKER && process.site().equals(site))
+                .count();
+        if (runningCount < testbed.getOptions().workerCount()) {
+            throw new IllegalStateException("A worker of " + site + " has exited; its log is in "
+                    + testbed.getOptions().directory());
+        }
     }
 
     int drawWorker() {
