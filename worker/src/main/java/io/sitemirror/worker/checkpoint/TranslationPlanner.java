@@ -100,8 +100,12 @@ final class TranslationPlanner {
         return !position.clamped
                 && position.group.included
                 && state.getScope().includesPartition(position.partition)
-                && (!position.confirmTopic(offsets)
-                        || offsets.toLocal(position.partition, checkpoint.position()) == null);
+                && startLookups(position, checkpoint);
+}
+
+private boolean startLookups(PositionState position, Checkpoint checkpoint) {
+boolean topicConfirmed = position.confirmTopic(offsets);
+return offsets.toLocal(position.partition, checkpoint.position()) == null || !topicConfirmed;
     }
 
     /** Evaluates queued positions until the queue is empty or one transaction is full. */

@@ -26,4 +26,6 @@ public record MetadataLeaderEpochs(TopicMetadata metadata) implements LeaderEpoc
     public void removeTopic(String topic) {
         metadata.removeTopic(topic);
     }
+
+@Override public long getRequestNanos() { return metadata.getAnsweredRequestNanos(); }
 }

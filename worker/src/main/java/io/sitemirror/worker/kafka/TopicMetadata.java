@@ -24,6 +24,11 @@ public final class TopicMetadata extends Metadata {
     private ObjIntConsumer<TopicIdPartition> epochDecreaseListener = (partition, maxEpoch) -> {};
     private int notifiedVersion;
 
+/** NetworkClient has at most one metadata request in flight. */
+private long lastRequestNanos = System.nanoTime();
+
+private long answeredRequestNanos = lastRequestNanos;
+
     TopicMetadata(LogContext logContext) {
         super(REFRESH_BACKOFF_MS, MAX_REFRESH_BACKOFF_MS, MAX_AGE_MS, logContext, new ClusterResourceListeners());
     }
@@ -49,6 +54,7 @@ public final class TopicMetadata extends Metadata {
     public synchronized void update(
             int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMs) {
         super.update(requestVersion, response, isPartialUpdate, nowMs);
+answeredRequestNanos = lastRequestNanos;
         response.data().topics().forEach(topic -> maxEpochs.recordTopic(topic, epochDecreaseListener));
     }
 
@@ -57,7 +63,9 @@ public final class TopicMetadata extends Metadata {
         updateListeners.add(listener);
     }
 
-    /** Returns the listeners if a response arrived since the last call. */
+    long getAnsweredRequestNanos() { return answeredRequestNanos; }
+
+/** Returns the listeners if a response arrived since the last call. */
     List<Runnable> takeListenersToNotify() {
         if (notifiedVersion == updateVersion()) {
             return List.of();
@@ -68,6 +76,7 @@ public final class TopicMetadata extends Metadata {
 
     @Override
     protected MetadataRequest.Builder newMetadataRequestBuilder() {
-        return new MetadataRequest.Builder(List.copyOf(topics), false);
+        lastRequestNanos = System.nanoTime();
+return new MetadataRequest.Builder(List.copyOf(topics), false);
     }
 }

@@ -49,7 +49,7 @@ final class SiteTranslator implements OffsetTranslator {
     private boolean indexLoaded;
     private boolean topicCheckScheduled;
     private long metadataUpdateNanos;
-    /** The latest metadata was requested after this time, at which the previous response arrived. */
+    /** When the metadata that the translators have applied was requested. */
     private long metadataRequestNanos;
 
     SiteTranslator(
@@ -161,8 +161,8 @@ final class SiteTranslator implements OffsetTranslator {
     }
 
     private void applyMetadata() {
-        metadataRequestNanos = metadataUpdateNanos;
-        metadataUpdateNanos = scheduler.getNanoTime();
+        metadataRequestNanos = leaderEpochs.getRequestNanos();
+metadataUpdateNanos = scheduler.getNanoTime();
         translators.values().forEach(PartitionTranslator::onMetadataUpdate);
         notifyDeferredPartitions();
     }

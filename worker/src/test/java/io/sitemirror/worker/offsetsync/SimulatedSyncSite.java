@@ -116,6 +116,7 @@ final class SimulatedSyncSite {
         private final List<Runnable> updateListeners = new ArrayList<>();
         private Map<TopicIdPartition, Integer> leaderEpochs = Map.of();
         private boolean updatePending;
+private long requestNanos;
 
         /** Appends a fence marker to the copy and opens its recorder. */
         void takeOver(Consumer<PartitionRecorder> onOpen) {
@@ -152,8 +153,10 @@ final class SimulatedSyncSite {
         public void requestUpdate() {
             if (!updatePending) {
                 updatePending = true;
+long nowNanos = process.getNanoTime();
                 process.schedule(Duration.ofMillis(50), () -> {
                     updatePending = false;
+requestNanos = nowNanos;
                     leaderEpochs = Map.of(
                             getIdPartition(ORIGIN), cluster.getLog(ORIGIN).getLeaderEpoch(),
                             getIdPartition(COPY), cluster.getLog(COPY).getLeaderEpoch());
@@ -162,8 +165,9 @@ final class SimulatedSyncSite {
             }
         }
 
-        @Override
-        public void addUpdateListener(Runnable listener) {
+        @Override public long getRequestNanos() { return requestNanos; }
+
+@Override public void addUpdateListener(Runnable listener) {
             updateListeners.add(listener);
         }
 
