@@ -97,7 +97,7 @@ record FailoverAssessment(
                 || !remotes.stream().allMatch(remote -> isTranslated(remote, local))) {
             return FailoverReport.State.CHECKPOINT_PENDING;
         }
-        if (countPositions(local, TranslationState.ACTIVE) > 0) {
+        if (local.getWithheldPositionCount() > 0) {
             return FailoverReport.State.ACTIVE_AT_TARGET;
         }
         return reachable ? FailoverReport.State.READY : FailoverReport.State.SOURCE_UNREACHABLE;

@@ -21,7 +21,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
         COPY_BEHIND,
         /** The last commits are not yet known to be translated. */
         CHECKPOINT_PENDING,
-        /** The group already reads some of the partitions at the target, where it keeps its own positions. */
+        /** Members at the target, which may be dead, or recent commits keep some positions from being translated. */
         ACTIVE_AT_TARGET,
         /** The group can start at the target, and repeats what it processed after the last checkpoint. */
         SOURCE_UNREACHABLE,
@@ -30,7 +30,11 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
 
         /** Returns whether {@code failover} waits for this state to end. */
         public boolean isPending() {
-            return this == CONFLICT || this == ACTIVE_AT_SOURCE || this == COPY_BEHIND || this == CHECKPOINT_PENDING;
+            return this == CONFLICT
+                    || this == ACTIVE_AT_SOURCE
+                    || this == COPY_BEHIND
+                    || this == CHECKPOINT_PENDING
+                    || this == ACTIVE_AT_TARGET;
         }
     }
 

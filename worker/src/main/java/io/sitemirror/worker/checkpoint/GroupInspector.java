@@ -3,6 +3,7 @@ package io.sitemirror.worker.checkpoint;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.group.Subscription;
+import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.proto.GroupSummary;
 import java.util.List;
@@ -88,6 +89,9 @@ final class GroupInspector {
             if (position.translationState == TranslationState.NO_PARTITION) {
                 missingTopics.add(position.partition.topic());
             }
+            if (isTranslationWithheld(position)) {
+                summary.setWithheldPositionCount(summary.getWithheldPositionCount() + 1);
+            }
             if (listPositions) {
                 summary.addPositions(described);
             }
@@ -97,6 +101,17 @@ final class GroupInspector {
                 .addAllConflictSites(conflictSites)
                 .addAllMissingTopics(missingTopics)
                 .build();
+    }
+
+    private boolean isTranslationWithheld(PositionState position) {
+        Checkpoint checkpoint = position.findCheckpoint(position.source);
+        if (position.translationState != TranslationState.ACTIVE
+                || checkpoint == null
+                || checkpoint.generation().kind() != Generation.Kind.COMMIT) {
+            return false;
+        }
+        LocalPosition translation = offsets.toLocal(position.partition, checkpoint.position());
+        return translation == null || translation.offset() != position.committedOffset;
     }
 
     private GroupSummary.Builder describeActivity(GroupState group) {

@@ -101,11 +101,11 @@ final class TranslationPlanner {
                 && position.group.included
                 && state.getScope().includesPartition(position.partition)
                 && startLookups(position, checkpoint);
-}
+    }
 
-private boolean startLookups(PositionState position, Checkpoint checkpoint) {
-boolean topicConfirmed = position.confirmTopic(offsets);
-return offsets.toLocal(position.partition, checkpoint.position()) == null || !topicConfirmed;
+    private boolean startLookups(PositionState position, Checkpoint checkpoint) {
+        boolean topicConfirmed = position.confirmTopic(offsets);
+        return offsets.toLocal(position.partition, checkpoint.position()) == null || !topicConfirmed;
     }
 
     /** Evaluates queued positions until the queue is empty or one transaction is full. */

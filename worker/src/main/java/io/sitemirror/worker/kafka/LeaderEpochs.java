@@ -9,8 +9,8 @@ public interface LeaderEpochs {
 
     void requestUpdate();
 
-/** Returns when the cached metadata was requested, on the scheduler's clock. */
-long getRequestNanos();
+    /** Returns when the cached metadata was requested, on the scheduler's clock. */
+    long getRequestNanos();
 
     /** Runs {@code listener} after each update of the cache. */
     void addUpdateListener(Runnable listener);

@@ -27,5 +27,8 @@ public record MetadataLeaderEpochs(TopicMetadata metadata) implements LeaderEpoc
         metadata.removeTopic(topic);
     }
 
-@Override public long getRequestNanos() { return metadata.getAnsweredRequestNanos(); }
+    @Override
+    public long getRequestNanos() {
+        return metadata.getAnsweredRequestNanos();
+    }
 }

@@ -24,10 +24,10 @@ public final class TopicMetadata extends Metadata {
     private ObjIntConsumer<TopicIdPartition> epochDecreaseListener = (partition, maxEpoch) -> {};
     private int notifiedVersion;
 
-/** NetworkClient has at most one metadata request in flight. */
-private long lastRequestNanos = System.nanoTime();
+    /** NetworkClient has at most one metadata request in flight. */
+    private long lastRequestNanos = System.nanoTime();
 
-private long answeredRequestNanos = lastRequestNanos;
+    private long answeredRequestNanos = lastRequestNanos;
 
     TopicMetadata(LogContext logContext) {
         super(REFRESH_BACKOFF_MS, MAX_REFRESH_BACKOFF_MS, MAX_AGE_MS, logContext, new ClusterResourceListeners());
@@ -54,7 +54,7 @@ private long answeredRequestNanos = lastRequestNanos;
     public synchronized void update(
             int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMs) {
         super.update(requestVersion, response, isPartialUpdate, nowMs);
-answeredRequestNanos = lastRequestNanos;
+        answeredRequestNanos = lastRequestNanos;
         response.data().topics().forEach(topic -> maxEpochs.recordTopic(topic, epochDecreaseListener));
     }
 
@@ -63,9 +63,11 @@ answeredRequestNanos = lastRequestNanos;
         updateListeners.add(listener);
     }
 
-    long getAnsweredRequestNanos() { return answeredRequestNanos; }
+    long getAnsweredRequestNanos() {
+        return answeredRequestNanos;
+    }
 
-/** Returns the listeners if a response arrived since the last call. */
+    /** Returns the listeners if a response arrived since the last call. */
     List<Runnable> takeListenersToNotify() {
         if (notifiedVersion == updateVersion()) {
             return List.of();
@@ -77,6 +79,6 @@ answeredRequestNanos = lastRequestNanos;
     @Override
     protected MetadataRequest.Builder newMetadataRequestBuilder() {
         lastRequestNanos = System.nanoTime();
-return new MetadataRequest.Builder(List.copyOf(topics), false);
+        return new MetadataRequest.Builder(List.copyOf(topics), false);
     }
 }

@@ -162,7 +162,7 @@ final class SiteTranslator implements OffsetTranslator {
 
     private void applyMetadata() {
         metadataRequestNanos = leaderEpochs.getRequestNanos();
-metadataUpdateNanos = scheduler.getNanoTime();
+        metadataUpdateNanos = scheduler.getNanoTime();
         translators.values().forEach(PartitionTranslator::onMetadataUpdate);
         notifyDeferredPartitions();
     }

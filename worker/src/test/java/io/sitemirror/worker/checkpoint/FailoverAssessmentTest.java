@@ -80,6 +80,26 @@ class FailoverAssessmentTest {
     }
 
     @Test
+    void waitsUntilTheTargetHasRemovedADeadMember() {
+        east.setEndOffset("north", 500);
+        mesh.advanceSeconds(3);
+        east.joinGroup(GROUP, List.of("north"));
+        north.commitPosition(GROUP, "north", 200);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+        assertThat(assessGroup(null).state()).isEqualTo(State.ACTIVE_AT_TARGET).matches(State::isPending);
+
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(3);
+        assertThat(assessGroup(null).state()).isEqualTo(State.READY);
+        assertThat(east.fetchPosition(GROUP, "north")).isEqualTo(200);
+
+        east.joinGroup(GROUP, List.of("north"));
+        mesh.advanceSeconds(3);
+        assertThat(assessGroup(null).state()).isEqualTo(State.READY);
+    }
+
+    @Test
     void namesSubscriptionsThatWouldMissTheRemoteTopic() {
         assertThat(assessGroup(null).missedTopics()).containsExactly("north.orders");
         north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);

@@ -116,7 +116,7 @@ final class SimulatedSyncSite {
         private final List<Runnable> updateListeners = new ArrayList<>();
         private Map<TopicIdPartition, Integer> leaderEpochs = Map.of();
         private boolean updatePending;
-private long requestNanos;
+        private long requestNanos;
 
         /** Appends a fence marker to the copy and opens its recorder. */
         void takeOver(Consumer<PartitionRecorder> onOpen) {
@@ -153,10 +153,10 @@ private long requestNanos;
         public void requestUpdate() {
             if (!updatePending) {
                 updatePending = true;
-long nowNanos = process.getNanoTime();
+                long nowNanos = process.getNanoTime();
                 process.schedule(Duration.ofMillis(50), () -> {
                     updatePending = false;
-requestNanos = nowNanos;
+                    requestNanos = nowNanos;
                     leaderEpochs = Map.of(
                             getIdPartition(ORIGIN), cluster.getLog(ORIGIN).getLeaderEpoch(),
                             getIdPartition(COPY), cluster.getLog(COPY).getLeaderEpoch());
@@ -165,9 +165,13 @@ requestNanos = nowNanos;
             }
         }
 
-        @Override public long getRequestNanos() { return requestNanos; }
+        @Override
+        public long getRequestNanos() {
+            return requestNanos;
+        }
 
-@Override public void addUpdateListener(Runnable listener) {
+        @Override
+        public void addUpdateListener(Runnable listener) {
             updateListeners.add(listener);
         }
 
