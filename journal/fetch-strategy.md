@@ -54,3 +54,12 @@ On an idle machine at the full load, `ReplicaManager.fetchMessages` took 18% of 
 fetches. A session now waits 10 ms per 500 partitions (2f97761), so a cluster of 40 brokers keeps 10 ms. Between c83db1c and 1a5140a,
 steady broker CPU fell from 12.9-13.0 to 11.2-12.8 vCPUs at about the same median lag; other changes are included. The interval was not swept.
 Catch-up fetches now use two connections: see [backlog-order.md](backlog-order.md).
+
+## Wake-ups per response
+
+A broker writes two pieces per partition, and each woke the reader: `epoll_wait` and `read` were 30% of the source's thread. After
+three polls without a result, an event loop now sleeps 0.5 ms (115016b). By itself, that lowered the sources from 1.24 to 0.97 vCPUs,
+or 3 µs per record, at the same median lag. The brokers' CPU did not change, although I expected it to.
+
+The data path still takes about 35 µs per record: sink 11, source 10, link 5, offset syncs 4, collector and compiler 4. No method
+exceeds 6% of a thread except zstd; the largest are first accesses to a partition's state, presumably cache misses.

@@ -18,3 +18,6 @@ At the full load the compiler now takes 0.2 to 0.3 vCPU in a recovery.
 
 The compiled code is about 12% slower, and a worker that has run for days pays that without the benefit. The options were kept
 because they free CPU when it is scarce: in a recovery and after a restart. The five flags were not measured separately.
+
+A second comparison at the full load confirmed them. With the defaults, the compiler took 2.65 instead of 0.63 vCPUs in a recovery, which
+lasted 14.4 instead of 11.7 s and violated P5. A JSON drain gave 89 instead of 96 MB/s per core.
