@@ -57,9 +57,11 @@
             <id>own-testbeds</id>
             <goals>
               <goal>integration-test</goal>
+              <goal>verify</goal>
             </goals>
             <configuration>
               <excludedGroups>shared-testbed</excludedGroups>
+              <summaryFile>${project.build.directory}/failsafe-reports/own-testbeds-summary.xml</summaryFile>
             </configuration>
           </execution>
         </executions>
