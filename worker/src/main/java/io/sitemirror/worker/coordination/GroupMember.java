@@ -104,7 +104,21 @@ final class GroupMember {
                 Member.of(context.self(), joinedOrigins, assignment)
                         .withCapacity(evaluatedCapacityPercent, disconnected),
                 generation);
-        protocol.joinGroup(memberId, metadata, ignoreIfStale(this::onJoined), ignoreIfStale(this::onFailure));
+        Consumer<byte[]> sendJoinRequest = ignoreIfStale(bytes ->
+                protocol.joinGroup(memberId, bytes, ignoreIfStale(this::onJoined), ignoreIfStale(this::onFailure)));
+        if (memberId.equals(GroupProtocol.NO_MEMBER_ID)) {
+            // Kafka 3.9 reverts a static member's replacement if storing it times out, even several generations later.
+            // That
+            // can abort the broker's next leader change and leave partitions without a leader; see
+            // journal/fault-tests.md.
+            protocol.removeMember(
+                    context.self().address().toString(),
+                    "the worker is joining",
+                    () -> sendJoinRequest.accept(metadata),
+                    ignoreIfStale(this::onFailure));
+        } else {
+            sendJoinRequest.accept(metadata);
+        }
     }
 
     /** Leaves the group, and runs {@code onDone} whether or not the coordinator answered. */
@@ -270,7 +284,7 @@ final class GroupMember {
             return;
         }
         if (!isAcceptable(received)) {
-            // The coordinator replaces a static member without a rebalance, and returns its predecessor's assignment.
+            // The configured sites changed, or the coordinator replaced a member and returned its assignment.
             joinGroup();
             return;
         }

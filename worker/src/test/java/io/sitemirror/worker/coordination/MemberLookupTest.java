@@ -22,6 +22,18 @@ class MemberLookupTest {
     }
 
     @Test
+    void workerAtTheSameAddressRemovesItsPredecessorBeforeItJoins() {
+        Site north = deployment.addSite("north", 3);
+        deployment.waitUntilConverged();
+
+        north.getRunningWorkers().forEach(worker -> worker.process().kill());
+        north.startWorker(0);
+
+        assertThat(deployment.waitUntilConverged()).isLessThan(Duration.ofMillis(1_500));
+        assertThat(north.coordinator.getStableReplacementCount()).isZero();
+    }
+
+    @Test
     void newWorkerEvictsTheOnlyOtherWorkerIfThatIsIsolated() {
         Site north = deployment.addSite("north", 1);
         deployment.waitUntilConverged();

@@ -60,6 +60,7 @@ final class SimulatedGroupCoordinator {
     private int generation;
     private int memberIdCount;
     private int evictionCount;
+    private int stableReplacementCount;
     private boolean available = true;
 
     SimulatedGroupCoordinator(ManualScheduler simulation, Random random) {
@@ -75,6 +76,11 @@ final class SimulatedGroupCoordinator {
     /** Returns how often a member has asked for the removal of another. */
     int getEvictionCount() {
         return evictionCount;
+    }
+
+    /** Returns how often a static member was replaced without a rebalance. */
+    int getStableReplacementCount() {
+        return stableReplacementCount;
     }
 
     /** Starts or ends a failover, after which every session starts anew. */
@@ -111,6 +117,7 @@ final class SimulatedGroupCoordinator {
         boolean rebalance = replacement
                 ? state != State.STABLE
                 : state == State.PREPARING_REBALANCE || !Arrays.equals(metadata, member.metadata);
+        stableReplacementCount += replacement && !rebalance ? 1 : 0;
         if (memberId.isEmpty()) {
             failPendingRequests(member, new FencedInstanceIdException("replaced"));
             member.memberId = "member-" + memberIdCount++;
