@@ -95,8 +95,7 @@ final class FailoverCommand implements Callable<Integer> {
     }
 
     private static boolean isReady(FailoverReport.Group group) {
-        return !group.state().isPending()
-                && group.state() != FailoverReport.State.SHARE_GROUP
+        return group.state() == FailoverReport.State.READY
                 && group.missedTopics().isEmpty();
     }
 
@@ -106,10 +105,12 @@ final class FailoverCommand implements Callable<Integer> {
             return;
         }
         output.printLine((report.ready() ? "The groups can start at " : "NOT all groups can start at ")
-                + report.target() + ": " + summarizeStates(report.groups()) + ".");
+                + report.target() + " without repeats: " + summarizeStates(report.groups()) + ".");
         report.unreachableSites()
-                .forEach(name -> output.printLine("Site " + name
-                        + " does not answer: its groups repeat what they processed after their last checkpoint."));
+                .forEach(
+                        name -> output.printLine(
+                                "Site " + name
+                                        + " does not answer: its groups can start now, and repeat what they processed after their last checkpoint."));
         List<FailoverReport.Group> listed = report.groups().stream()
                 .sorted(Comparator.comparing(FailoverCommand::isReady))
                 .limit(MAX_LISTED_GROUPS)
