@@ -72,3 +72,20 @@ No limit changed, and the readers still check every record at both isolation lev
 - `MigrationIT` asserts that the seeded offset is within the copy, which holds only fence markers.
 
 The two parts of a323252 that remain (burst delay, redrawn loads) are still in the budget tests.
+
+## Later changes to `chaos` and the checker
+
+No limit, seed or schedule changed. Another model read the first four and found the gaps that are noted; the others are not reviewed.
+
+| Commit | Change | Evidence and effect |
+|---|---|---|
+| `2dbeac7` | `ListOffsets` goes to every unfenced replica at once, and the first answer of the highest leader epoch counts | A resumed, deposed leader had answered with its old end. `EndOffsetQueryTest`. Gap: if the current leader does not answer and the copy grows before the retry, a violation is missed, as it was with the admin client's retries. |
+| `3664bfc` | One more observation at an age of 9.85 s | Observations 1 s apart could report a position that arrived after 9.1 s. The age is still an upper bound. |
+| `b0d7294` | The first fault waits for every group's first positions | The warm-up of 12 s was shorter than a commit interval plus P5's bound, which explains `ChaosIT`'s skips. A late first position still violates P5. No fault now hits a group before its first translation. |
+| `4540da7` | Restarts use class-data sharing | Restarts are faster, which makes P5 easier to meet on shared cores |
+| `6b8970f` | An unfinished end offset check is outstanding | From that review. A run waits for it, and `ChaosIT` fails if one remains; the command only reports the count. |
+| `58d68e9`, `a5a2219`, `4efb1d1` | No bytecode verification; a smaller young generation; the shaper and checker have a higher priority | Less CPU per start. On two cores, link handshakes had timed out for a minute; a starved shaper is the probable cause. |
+| `fdb6514` | `ChaosIT` runs in every build | Unchanged with 8 or more cores. **Weaker below that:** one broker per site, no broker faults and a lighter load. |
+| `0a0181a` | A worker that exits by itself fails the run | Stricter. Two of four crashes had gone unnoticed. |
+
+The long runs in [fault-tests.md](fault-tests.md) used a lighter load than the default, through options.
