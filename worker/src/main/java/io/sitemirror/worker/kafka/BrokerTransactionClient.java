@@ -29,9 +29,9 @@ import org.apache.kafka.common.requests.InitProducerIdResponse;
 /** A {@link TransactionClient} for real brokers, confined to one event loop. */
 public final class BrokerTransactionClient implements TransactionClient {
     /** Coordinator requests wait for replication, so transactional IDs share connections of their own. */
-    private static final int FIRST_CONNECTION_INDEX = 32;
+    private static final int FIRST_CONNECTION_INDEX = ConnectionRange.TRANSACTION.getFirstIndex();
 
-    private static final int CONNECTION_COUNT = 16;
+    private static final int CONNECTION_COUNT = ConnectionRange.TRANSACTION.getCount();
     private static final long INITIAL_BACKOFF_MS = 2;
     private static final long MAX_BACKOFF_MS = 100;
     private static final Set<Errors> PARTITION_RESULTS = EnumSet.of(

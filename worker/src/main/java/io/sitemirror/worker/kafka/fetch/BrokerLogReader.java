@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.fetch;
 
+import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
@@ -16,7 +17,10 @@ import org.apache.kafka.common.TopicPartition;
  * <p>The reader adds topics to the loop's metadata and never removes them, because the loop's owner may share them.
  */
 public final class BrokerLogReader implements LogReader {
-    private static final int LOOKUP_CONNECTION_INDEX = 10;
+    private static final int LOOKUP_CONNECTION_INDEX = ConnectionRange.LOOKUP.getFirstIndex();
+
+    /** The broker prepares one response while the other is being received. */
+    private static final int DEFAULT_CATCH_UP_FETCHER_COUNT = 2;
 
     private final FetchContext context;
     private final OffsetLookup offsetLookup;
@@ -30,11 +34,20 @@ public final class BrokerLogReader implements LogReader {
      * @param fetchInterval the minimum time between two fetches for cursors at the end of their logs
      */
     public BrokerLogReader(KafkaEventLoop eventLoop, Duration fetchInterval) {
-        context = new FetchContext(eventLoop, fetchInterval, LOOKUP_CONNECTION_INDEX + 1);
+        this(eventLoop, fetchInterval, DEFAULT_CATCH_UP_FETCHER_COUNT);
+    }
+
+    private BrokerLogReader(KafkaEventLoop eventLoop, Duration fetchInterval, int catchUpFetcherCount) {
+        context = new FetchContext(eventLoop, fetchInterval, catchUpFetcherCount);
         offsetLookup = new OffsetLookup(context, LOOKUP_CONNECTION_INDEX, IsolationLevel.READ_UNCOMMITTED);
         committedOffsetLookup = new OffsetLookup(context, LOOKUP_CONNECTION_INDEX, IsolationLevel.READ_COMMITTED);
         producerLookup = new ProducerLookup(context, LOOKUP_CONNECTION_INDEX);
         epochLookup = new EpochLookup(context, LOOKUP_CONNECTION_INDEX);
+    }
+
+    /** Creates a reader with the most concurrent fetches, for a takeover that reads many large tails on a busy loop. */
+    public static BrokerLogReader createForTakeovers(KafkaEventLoop eventLoop, Duration fetchInterval) {
+        return new BrokerLogReader(eventLoop, fetchInterval, ConnectionRange.UNCOMMITTED_FETCH.getCount() - 1);
     }
 
     @Override

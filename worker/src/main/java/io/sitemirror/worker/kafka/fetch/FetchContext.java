@@ -1,14 +1,19 @@
 package io.sitemirror.worker.kafka.fetch;
 
 import io.sitemirror.worker.kafka.BrokerClient;
+import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.TopicMetadata;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -31,10 +36,9 @@ final class FetchContext {
     record Leader(int brokerId, int epoch) {}
 
     /** The fetchers of one broker and isolation level. */
-    record Fetchers(CatchUpFetcher firstCatchUp, CatchUpFetcher secondCatchUp, TailFetcher tail) {
-        /** With two catch-up fetchers, the broker prepares one response while the other is being received. */
+    record Fetchers(List<CatchUpFetcher> catchUps, TailFetcher tail) {
         CatchUpFetcher selectCatchUp() {
-            return firstCatchUp.getCursorCount() <= secondCatchUp.getCursorCount() ? firstCatchUp : secondCatchUp;
+            return Collections.min(catchUps, Comparator.comparingInt(CatchUpFetcher::getCursorCount));
         }
     }
 
@@ -46,13 +50,13 @@ final class FetchContext {
     private final TopicMetadata metadata;
     private final EpochRegressionCheck regressionCheck;
     private final Duration fetchInterval;
-    private final int firstConnectionIndex;
+    private final int catchUpFetcherCount;
     private boolean restoreCheckPending;
 
-    FetchContext(KafkaEventLoop eventLoop, Duration fetchInterval, int firstConnectionIndex) {
+    FetchContext(KafkaEventLoop eventLoop, Duration fetchInterval, int catchUpFetcherCount) {
         this.eventLoop = eventLoop;
         this.fetchInterval = fetchInterval;
-        this.firstConnectionIndex = firstConnectionIndex;
+        this.catchUpFetcherCount = catchUpFetcherCount;
         metadata = eventLoop.getBrokerClient().getMetadata();
         regressionCheck = new EpochRegressionCheck(eventLoop.getBrokerClient());
         metadata.setEpochDecreaseListener(this::checkForRestoredCluster);
@@ -76,11 +80,15 @@ final class FetchContext {
 
     Fetchers getFetchers(int brokerId, IsolationLevel isolation) {
         return fetchers.computeIfAbsent(new FetchersKey(brokerId, isolation), key -> {
-            int connectionIndex = firstConnectionIndex + 3 * isolation.id();
+            int firstIndex = (isolation == IsolationLevel.READ_COMMITTED
+                            ? ConnectionRange.COMMITTED_FETCH
+                            : ConnectionRange.UNCOMMITTED_FETCH)
+                    .getFirstIndex();
             return new Fetchers(
-                    new CatchUpFetcher(this, brokerId, connectionIndex, isolation),
-                    new CatchUpFetcher(this, brokerId, connectionIndex + 1, isolation),
-                    new TailFetcher(this, brokerId, connectionIndex + 2, isolation, fetchInterval));
+                    IntStream.rangeClosed(1, catchUpFetcherCount)
+                            .mapToObj(index -> new CatchUpFetcher(this, brokerId, firstIndex + index, isolation))
+                            .toList(),
+                    new TailFetcher(this, brokerId, firstIndex, isolation, fetchInterval));
         });
     }
 

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.group;
 
+import io.sitemirror.worker.kafka.ConnectionRange;
 import java.util.function.Consumer;
 
 /**
@@ -7,8 +8,8 @@ import java.util.function.Consumer;
  * for replication. A connection is used only if all lower ones are busy, so their number follows the broker's latency.
  */
 final class ConnectionPool {
-    private static final int FIRST_CONNECTION_INDEX = 48;
-    private static final int MAX_CONNECTION_COUNT = 128;
+    private static final int FIRST_CONNECTION_INDEX = ConnectionRange.GROUP_WRITE.getFirstIndex();
+    private static final int MAX_CONNECTION_COUNT = ConnectionRange.GROUP_WRITE.getCount();
 
     private final int[] requestCounts = new int[MAX_CONNECTION_COUNT];
 

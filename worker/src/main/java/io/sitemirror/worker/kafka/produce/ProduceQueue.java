@@ -1,6 +1,7 @@
 package io.sitemirror.worker.kafka.produce;
 
 import io.sitemirror.worker.kafka.BrokerClient;
+import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.EpochEndQuery;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.nio.ByteBuffer;
@@ -33,11 +34,6 @@ import org.apache.kafka.common.requests.ProduceResponse;
  * connection serially, including the wait for replication, so each request in flight has its own connection.
  */
 final class ProduceQueue {
-    private static final int FIRST_CONNECTION_INDEX = 1;
-    private static final int CONNECTION_COUNT = 4;
-
-    /** At most; they open on demand. A busy broker needs this many requests in flight; see {@code journal/produce-batching.md}. */
-    private static final int BULK_CONNECTION_COUNT = 12;
 
     /** Netty pools buffers of up to 1 MiB; a larger request would be allocated and zeroed each time. */
     private static final int TARGET_REQUEST_SIZE = 1_010_000;
@@ -78,8 +74,8 @@ final class ProduceQueue {
         this.eventLoop = eventLoop;
         this.brokerId = brokerId;
         brokers = eventLoop.getBrokerClient();
-        int firstIndex = FIRST_CONNECTION_INDEX + (bulk ? CONNECTION_COUNT : 0);
-        IntStream.range(firstIndex, firstIndex + (bulk ? BULK_CONNECTION_COUNT : CONNECTION_COUNT))
+        ConnectionRange connections = bulk ? ConnectionRange.BULK_PRODUCE : ConnectionRange.PRODUCE;
+        IntStream.range(connections.getFirstIndex(), connections.getFirstIndex() + connections.getCount())
                 .forEach(idleConnections::add);
     }
 
