@@ -1,4 +1,4 @@
-# Review of the changes from `b55275c` to `a201083`
+# Review of the changes from `b55275c` to `3dae025`
 
 A fault test that was wrong must be replaced by one as strict. A model that wrote none of these changes read the diffs and
 ran only `DivergenceSearchTest`. Everything else below is derived from the code. [test-changes.md](test-changes.md) covers
@@ -43,7 +43,8 @@ scheduler, so they cannot find a race between those threads.
 | No test covers the exit code of `failover` for a dark source. | Code | Open |
 
 Reading found no defect in buffer reuse, split frames, the compression and commit pipelines, the checkpoint relay,
-position blocks and queues, `RecentRanges` or the leases.
+position blocks and queues, `RecentRanges` or the leases. It missed that the 12 bulk produce connections of `4bb6f39`
+overlapped those of the sink's reads, which the full-load demo found as a checkpoint age of 16.8 s (`3dae025`).
 
 ## Structure
 
