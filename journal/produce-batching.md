@@ -62,3 +62,6 @@ The sink's thread was less than a quarter busy in these runs: 1.3 µs per record
 | gzip at level 1 | Encoding gzip batches was 74% of the sink's thread in a backlog. Copies can be larger than their origins; neither effect was measured. |
 | Rounds of 2 ms instead of 4 | Chosen for lag. The median North-East lag at quarter load was 10 ms with 2 ms and with no interval. |
 | Up to 12 connections for large batches (4bb6f39) | After an outage, most requests need a leader epoch check first, so four connections of 1 MB carry about 100 MB/s at a latency of 20 ms. Senders waited for credit 15% instead of 45% of the time. |
+
+The 12 connections at first overlapped the indexes of the sink's lookups and fetches. No recovery benchmark showed that; a takeover in the
+full demo did, by violating P5. `ConnectionRange` now assigns the indexes.
