@@ -121,5 +121,6 @@ and checkpoints were 20 s old without a fault; both such runs were stopped.
   The probable cause is the metadata age of 30 s.
 - **P6.** The logs of the run with 104.1% were not kept. A candidate: reserves are divided by the assigned workers, so starting,
   leaving and evicted workers add to their sum. At 4 Mbit/s the reserves are now a quarter of the budget, so enlarging them may have caused this.
+  The margin, 7.5 kB/s at that budget, is now at least half of the reserves, 62 kB/s. The runs were not repeated.
 - **P1.** A transaction of the load completed 12.1 s after a paused controller had been fenced, and before it resumed. No worker is in that
   path; requests between brokers that wait for the frozen one are a guess. The earlier 10.2 s also had a transactional load.
