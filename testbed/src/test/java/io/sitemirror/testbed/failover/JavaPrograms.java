@@ -30,6 +30,10 @@ final class JavaPrograms {
 
     /** Runs a {@code sitemirror} command against {@code testbed}, asserts exit code 0 and returns its JSON report. */
     static JsonNode runCommand(Testbed testbed, String... arguments) throws Exception {
+        return runCommand(testbed, 0, arguments);
+    }
+
+    static JsonNode runCommand(Testbed testbed, int expectedExitCode, String... arguments) throws Exception {
         List<String> command = createCommand(Main.class.getName(), arguments);
         command.addAll(List.of("--json", "--config", testbed.getConfigFile().toString()));
         Process process = new ProcessBuilder(command).start();
@@ -39,7 +43,7 @@ final class JavaPrograms {
             String errors = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
             assertThat(process.waitFor())
                     .as("exit code of %s: %s %s", List.of(arguments), report, errors)
-                    .isZero();
+                    .isEqualTo(expectedExitCode);
             return report;
         } finally {
             process.destroyForcibly();

@@ -18,6 +18,18 @@ import org.junit.jupiter.api.Test;
 @InjectsFaults
 class OutageFailoverIT extends NorthTopicFixture {
     @Test
+    void failoverFromAnUnreachableSourceExitsWithOne() throws Exception {
+        group.consumeAt(NORTH, 0, 20);
+        group.awaitPosition(EAST, 20, LAST_VALUE);
+        testbed.cutSite(NORTH);
+
+        JsonNode report = JavaPrograms.runCommand(testbed, 1, "failover", "--to", EAST, "--group", group.id());
+
+        testbed.healSite(NORTH);
+        assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("source_unreachable");
+    }
+
+    @Test
     void returningSiteWithStaleCommitsDoesNotOverrideTheMove() throws Exception {
         ConsumerGroup aheadAtNorth = topic.createGroup("ahead");
         for (ConsumerGroup moving : List.of(group, aheadAtNorth)) {
