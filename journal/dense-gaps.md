@@ -36,3 +36,14 @@ answer checked. Single runs of a throwaway driver on a 32-core machine with a lo
 | 1 | Whole log | 17 ms | |
 | 1,000 | Whole log | 1.8 s | 281 ns |
 | 20,000 | Whole log | 3.9 s | 807 ns |
+
+## Recent ranges
+
+With transactional origins at the full load, the map's 16 newest ranges cover a few seconds, and a tenth of the groups lag by 15 s.
+By that arithmetic, every worker read most copies a second time; the age was 18 s at p99. The ranges pass through every worker in
+progress records anyway, so `RecentRanges` keeps up to 512 per copy in 24 bytes each, within 36 MB. The p99 then was 1.7 and 1.9 s in
+two runs; the changes 10 to 19 of [position-speed.md](position-speed.md) lie between the builds too. A larger stored map would
+have multiplied the size of every snapshot.
+
+Fewer reads changed the simulation's timing, and seed 3596 exposed an older bug: a map that arrived during the validation of its
+predecessor invalidated translations too early, so they stayed `DIVERGED`.

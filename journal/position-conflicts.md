@@ -48,3 +48,9 @@ transaction cycle, about 300 ms, to the age.
   offsets, as the rule says. The step that precedes a single move now always changes the offset.
 - **A commit names no topic ID.** Just after a topic was recreated, a new group's commit was converted with the old ID.
   A position that has or had no offset now waits for fresh topic metadata.
+
+## When `failover` exits with 0
+
+It first accepted every state that waiting seemed unable to improve. The independent check found three moves that then repeated
+committed records: the source missed one query, the link was cut, or the target still listed a crashed member. Now only `READY`
+is a success. A flag that accepts an unreachable source was not added, because an unplanned move needs no command.

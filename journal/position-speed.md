@@ -72,6 +72,7 @@ together, so their gains are shares of that thread's profile or counts.
 | 17 | The thread waited for a CPU behind copying and compilation | Nice value -4, where the process may set it | Waiting at the start fell from 2.5 to 1.2 of six threads. Age at the start: about 7 s to 5 s; new heap options came with it. |
 | 18 | A clamped position waited 2.5 s, and then a takeover | At most 1.5 s | Clamped ages in a backlog: 6-7 s to 4-6 s |
 | 19 | A heap that grew only for live data left an eden of 16 MB after a takeover | `NewSize=256m` | Pauses in the worst 10 s: 28% to 18%. Age: 10.2 s to 8.4 s. |
+| 20 | A first position waited for two metadata responses at each site, and then for its lookups | The request's time is recorded; lookups start at once | Age at the start of `bench`: 8.3-10.7 s in four runs, to 6.1-7.0 s in four |
 
 Merging advances on arrival first starved groups at an overloaded broker: unsent requests were queued behind the next advances
 of groups that had been served. `PositionMirrorTest` caught that; they now go to the head of the queue.
@@ -85,6 +86,8 @@ of groups that had been served. `PositionMirrorTest` caught that; they now go to
 
 ## Wrong guesses
 
+- Positions in origin partitions were the oldest at a transactional start, so offset lookups seemed to queue at the broker. With
+  one request in flight, the age was 12.4 s instead of 11.4 s. The limit stays, because it bounds that queue.
 - Split commits were expected to add 40% of requests. They added 5% with this load's consumers.
 - The `COORDINATOR_LOAD_IN_PROGRESS` reloads in the first logs looked like the cause. They came from a build that still
   pipelined a transaction's first commit.

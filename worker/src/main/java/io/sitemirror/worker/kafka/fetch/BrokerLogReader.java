@@ -12,7 +12,7 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Reads logs through an event loop's broker connections with indexes 10 to 16. An event loop has at most one reader.
+ * Reads logs through an event loop's lookup and fetch connections. An event loop has at most one reader.
  *
  * <p>The reader adds topics to the loop's metadata and never removes them, because the loop's owner may share them.
  */

@@ -17,9 +17,9 @@ public final class BudgetSplit {
     /** Returns the limit for the sum of all leases. */
     public static long getLeasableRate(LinkConfig link) {
         long budget = link.budget().toBytesPerSecond();
-      long reserve = getTotalReserve(link);
-      // Reserves are divided among the assigned workers, so a starting or evicted worker adds to their sum.
-      return Math.min((long) (budget * USABLE_FRACTION), budget - reserve / 2) - reserve;
+        long reserve = getTotalReserve(link);
+        // Reserves are divided among the assigned workers, so a starting or evicted worker adds to their sum.
+        return Math.min((long) (budget * USABLE_FRACTION), budget - reserve / 2) - reserve;
     }
 
     /** Returns what each of the {@code workerCount} workers of {@code site} may send without a lease. */
