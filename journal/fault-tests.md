@@ -119,7 +119,8 @@ and checkpoints were 20 s old without a fault; both such runs were stopped.
   for 4 to 8 s on these machines, so a few such faults in a row exceed 10 s. The checker has no exception for them, because the design has none.
 - **Stale metadata of an idle event loop.** Once, coordinator lookups went to a frozen broker 5 to 7 s after its fencing, which cost 2.7 s.
   The probable cause is the metadata age of 30 s.
-- **P6.** The logs of the run with 104.1% were not kept. A candidate: reserves are divided by the assigned workers, so starting,
+- **P6.** The logs of the run with 104.1% were not kept. Two repetitions reached 85.7% and 97.5%, both with a checkpoint age of 11.9 s.
+  A candidate: reserves are divided by the assigned workers, so starting,
   leaving and evicted workers add to their sum. At 4 Mbit/s the reserves are now a quarter of the budget, so enlarging them may have caused this.
   The margin, 7.5 kB/s at that budget, is now at least half of the reserves, 62 kB/s. The runs were not repeated.
 - **P1.** A transaction of the load completed 12.1 s after a paused controller had been fenced, and before it resumed. No worker is in that
