@@ -2,7 +2,7 @@
 
 The testbed's history checker comes from the same project as the workers, so it can share their mistakes. This check was
 made by a model that wrote no product code and did not read the `load` and `checker` packages. Its recorder and checker
-were written for the purpose and are not in the repository.
+were written for the purpose and are not in the repository. A [second check](#second-check) covers later commits.
 
 ## Promises and checks
 
@@ -112,9 +112,76 @@ position was current throughout; the checker ignores offsets fetched before a re
 | Checkpoints are at most 10 s old while the link is up | Up to 15.2 s during broker failovers; 33.8 s on an overloaded machine | failover.md and guarantees.md assume available brokers |
 | `failover` names subscriptions that would miss a remote topic | It also warns about classic groups that use the documented pattern | The warning remains; it no longer tells the user to change the subscription |
 
-## Not covered
+## Not covered by the first check
 
 - Scale: this is under 1% of the `bixby` record rate and about 0.1% of its groups, so it says nothing about P5 at that load.
 - Packets: the shaper models wire bytes, and smooths bursts when it is short of CPU. There was no loss or cross traffic.
 - Power loss, unclean elections, retention, recreated topics and the preserved codec.
 - Conflicts, seeding, position expiry, auto-commit, transactional commits, and `assign()` and Streams groups.
+
+## Second check
+
+Made by another model that wrote no product code and did not read `load` or `checker`, with a new recorder and checker.
+It applies the checks in the first table, except rewinds, and adds: the producer's codec is preserved (batch attributes
+in the copies' segments), and no aborted offset commit is translated.
+
+Each site has four topics, with 15 partitions and about 250 records/s in total:
+
+- JSON of up to 700 KB with multi-byte text. A tenth contains the split frames' placeholder bytes `FC` to `FF`.
+- Random bytes.
+- JSON that the producer compresses with gzip, snappy, lz4 or zstd.
+- Two interleaved transactional producers that abort a quarter of their transactions.
+
+Records have null and empty keys, values and headers, forwarded origin headers and three-day-old timestamps. Each record
+read is compared byte for byte with the one sent. `jcmd Compiler.codelist` confirmed that Harbor decoded split frames.
+
+Each site starts eight groups: classic, KIP-848, auto-commit with and without the interceptor, `assign()` with and without
+auto-commit, one that lags by 20 s, and one that commits offsets in transactions and aborts commits of unprocessed offsets.
+
+| Run | Setup | Faults, with unplanned and planned moves between them |
+|---|---|---|
+| Links, workers | 3 workers per site, 8 Mbit/s, Harbor on 3.9.1, no KIP-848 group | Two cuts of Harbor, with a JSON and a random backlog and a worker killed after each; a kill, two pauses, a join, a rolling restart |
+| Brokers, sites | 2 workers per site, 24 Mbit/s | One broker each killed, paused and wiped; North dark, two moves and failback; Harbor rebuilt empty with the same cluster ID |
+| Failover | 2 workers per site, 8 Mbit/s | A planned move during a cut; failback 8 s after the consumers crashed. Added to reproduce the findings. |
+
+**The checker can fail.** Each of 15 doctored records added the expected violation: a dropped, duplicated, reordered,
+altered, misrouted, aborted, unsaved or undelivered record; a wrong origin header; an offset raised by 60; an offset past
+the end; 14 s without a translation; a repeat after a planned move; an old repeat after an unplanned one; a burst.
+
+It was corrected for three false alarms: commits that a move had superseded, the interceptor's documented repeats from a
+copy's first record, and the documented skip of a group that moves before its first commit, which it now counts separately.
+
+### Results
+
+Round 1 was at c6a7017 and round 2 at 036d545. Later commits, among them 3dae025 and e17a838, are not covered.
+
+| | Links, workers 1 | 2 | Brokers, sites 1 | 2 | Failover 1 | at dcf9679 | 2 |
+|---|---|---|---|---|---|---|---|
+| Load average on 32 vCPUs | 86-204 | 58-211 | 133-303 | 33-51 | 42-94 | 114-160 | 27-40 |
+| Saved records | 148,076 | 143,450 | 170,156 | 139,441 | 53,129 | 59,253 | 75,838 |
+| Fetched offsets | 76,991 | 69,443 | 96,969 | 80,910 | 30,877 | 27,920 | 42,837 |
+| Lost, duplicated, reordered or altered; translations that skip | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Slowest acknowledgement, except while a site is dark | 21.9 s | 31.3 s | 12.3 s | 16.6 s | 0.6 s | 9.9 s | 0.7 s |
+| Maximum checkpoint age | **32.9 s** | **47.9 s** | **46.5 s** | 13.2 s | 5.8 s | **18.7 s** | Below 10 s |
+| The same, to a site where the group's consumer crashed | 39.9 s | 23.3 s | 36.2 s | 43.0 s | 1.3 s | 46.7 s | 44.1 s |
+| Planned moves with repeats after exit code 0 | **14** of 28 | **7** of 28 | **2** of 32 | 0 of 32 | **8** of 16 | **8** of 16 | 0 of 8 |
+| Peak second over budget | 0.885 | 0.900 | 0.939 | 0.951 | 0.908 | 0.754 | 0.910 |
+
+P2, P3, P4, P6 and P7 held, and no acknowledged write was lost. P5 failed in every run with a load average above 150,
+and with it the bound on repeats in five moves of round 1 and one of round 2. Local writes then took 10 to 31 s, so those
+runs cannot separate the workers from CPU starvation, for P5 or for P1's latency. In round 2 the age was at most 6.1 s
+through the worker faults, 5.8 s around the dark site and 6.7 s around the rebuild; the 13.2 s was during broker failovers.
+P5 for a worker crash during a backlog remains unconfirmed.
+
+| Finding | State at 036d545 |
+|---|---|
+| `failover` exited with 0 when a live source missed a query or was cut off. Groups repeated up to 1,495 committed records. | Fixed by 257712f and a201083: it waits, or exits with 1 |
+| `failover` exited with 0 while dead members at the target withheld the translation. Groups repeated up to 4,197 records. | Fixed by dcf9679 |
+| P5 does not hold towards a site where a consumer crashed, until its session or transaction times out | Stated in guarantees.md and failover.md |
+| failover.md said that `latest` skips nothing in a partition without a commit. A group with no commit at all skipped 2,226 and 930 records. | The statement is corrected; the limit remains |
+| failover.md says that a planned move or failback repeats nothing. Soon after an unplanned move during a cut, it delivered up to 404 records again: processed at the first site and not yet repeated at the second. | Open, in the wording. These are round 2's seven moves; none repeated a record of the site that it left. |
+
+In the first Failover run the crashed consumers still sent `LeaveGroup`; the later two suppress it.
+
+Not covered: scale, packet loss, power loss, unclean elections, retention, compaction, rewinds, conflicts, position
+expiry, Streams groups and a rebuild with a new cluster ID. The link was above 85% of its budget for at most 18 s per run.
