@@ -2,16 +2,32 @@
 
     mvn -Dquick -pl worker -am test -Dtest='*SimulationTest' -Dsimulation.seedCount=100000
 
-One run at `90b5db5`, about 11 minutes on 22 shared cores. A simulation stops at its first failing seed, so only the first two
-rows cover all seeds. No limit was changed, and the four failures are open.
+## Results
 
-| Simulation | Result |
-|---|---|
-| Sink | Passed |
-| Data lane | Passed |
-| Budget | Seed 58557: utilization 94.9%, expected 95%. |
-| Membership | Seed 7819: a new assignment took 0.31 s, expected 0.29 s. |
-| Positions | Seed 7467: an `assign()` group's position at one site was still behind after 10 s (P5). It passes when the protection of consumers with a slow, regular commit interval is disabled, so it is probably that rule's known cost (position-skips.md). |
-| Translation | Seed 90803: a position of kind `RAISED` repeats records that the consumer had read. Not diagnosed. |
+No limit was changed. The last run had idle priority on a fully loaded machine, and was stopped after 18 minutes. Positions
+alone take more than an hour of CPU time.
 
-None of the four is a skipped, lost or duplicated record, or a second over budget.
+| Simulation | First run, `90b5db5` | All seeds passed at | Last run, `a201083` |
+|---|---|---|---|
+| Sink | Passed | `90b5db5` | 100,000 passed |
+| Data lane | Passed | `90b5db5` | 100,000 passed |
+| Budget | Seed 58557: utilization 94.9%, expected 95% | `989e942` | Not finished |
+| Membership | Seed 7819: an assignment took 0.31 s, expected 0.29 s | `83c5a74` | Not finished |
+| Positions | Seed 7467: a position was behind after 10 s | `654b8d4` | 10,000 passed |
+| Translation | Seed 90803: a position repeated records | `654b8d4` | 100,000 passed |
+
+A simulation used to stop at its first failing seed, which hid four more in translation, and violations of the budget
+([budget-leases.md](budget-leases.md)). It now reports up to 20.
+
+## Causes
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| Positions 7467 | A moving `assign()` group came back to one site at equal intervals, once after a rewind. It looked like one consumer with a slow commit interval, which is protected until its next commit is due. | A commit below the site's last one, over a translation, counts as a move |
+| Membership 7819 | A lost wake-up | `83c5a74` |
+| Translation 90803 | A new owner copied deleted records again. Its map had the same segments, so no translation was invalidated. | Another owner's map must contain the previous map's last record |
+| Translation 89421 | The same, but header searches kept the old ranges | They are discarded too |
+| Translation 23622, 55795, 71048 | After a truncation, an owner copied compacted records again, and a power loss took its map. The next owner recovered from an older map and took the repeats for a new segment. | The recovery cuts the map at the first repeated record and reads the headers from there |
+
+The first guess for seed 7467 was that it showed the known cost of protecting slow consumers ([position-skips.md](position-skips.md)).
+That cost remains, but this history could be told apart.

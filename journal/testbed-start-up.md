@@ -66,3 +66,9 @@ A shutdown hook does not run after SIGKILL, and a child that watches its parent 
 therefore waits for the end of a pipe from the owner, and then stops the testbed. Each child runs its command only after its PID file
 exists, so no process is unrecorded. The PID file holds the start time in clock ticks since boot, because Java's `startInstant`
 depends on the wall clock.
+
+## `mvn verify` on two cores
+
+The shared testbed ran until its JVM ended, so its ten processes competed with `DemoIT` and `LostTailIT`. Those tests now run
+in a second JVM. One run under `taskset`, with other work on the same cores, passed in 23.5 minutes and used 28.5 minutes of user CPU time;
+the target is 20. The longest tests were `ChaosIT` (225 s), `SecuredDeploymentIT` (199 s), `DemoIT` (159 s) and `LostTailIT` (129 s).
