@@ -46,6 +46,19 @@ Rows without a commit were uncommitted trials. [position-speed.md](position-spee
 | | Clamped positions follow within 1.5 s | 10.2 s |
 | `8efaed8` | Minimum young generation | **8.4 s** |
 
+## After the baseline
+
+The pass is not reliable. All three later runs, with seed 2, violated P5; none lost, duplicated or skipped a record.
+
+| Commit | Recovery | Maximum age | Finding |
+|---|---|---|---|
+| `a201083` | 33.8 s | 16.8 s | 2,335 reports after the kill. The successor reads the tails that the dead worker wrote, and new bulk produce connections had the indexes of its fetch connections. `ConnectionRange` now keeps them disjoint, and the sink has six fetches in flight instead of two. |
+| `3dae025` | 59.2 s | 20.5 s | Other jobs left only 14 to 20 vCPUs in the backlog; local writes took 11 s, which violated P1 too. |
+| `47ecba3` | 30.0 s | 12.2 s | Above 10 s after the kill and after North's return. `coordinator_load_s` was 0.2 s, so the cold workers started all shards inside the measured time. |
+
+How long the exemption for the coordinators lasts varies between runs, and with it the workers' head start. Not tried: warming
+up a worker's position code while it waits for its brokers, and reading first the tails whose progress was not stored.
+
 ## Wrong guesses
 
 - **A stuck shard.** After North's return the age rose by one second per second. The broker's group coordinator needed 14 to
