@@ -16,6 +16,10 @@ alone take more than an hour of CPU time.
 | Positions | Seed 7467: a position was behind after 10 s | `654b8d4` | 10,000 passed |
 | Translation | Seed 90803: a position repeated records | `654b8d4` | 100,000 passed |
 
+At `4f03a46`, positions passed all 100,000 seeds again. **Membership failed seeds 6342 and 56590, which is open.** In the first,
+the workers converged 12.2 s after the last fault, and 12 s is expected. The second was not examined. The coordination code
+changed in `fffb032`, `989e942`, `cc10afa` and `a170eb8` since its last full pass.
+
 A simulation used to stop at its first failing seed, which hid four more in translation, and violations of the budget
 ([budget-leases.md](budget-leases.md)). It now reports up to 20.
 
