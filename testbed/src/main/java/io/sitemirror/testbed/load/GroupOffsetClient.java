@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.load;
 
+import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.testbed.checker.GroupHistory;
 import io.sitemirror.testbed.checker.PartitionHistory;
 import io.sitemirror.worker.kafka.BrokerClient;
@@ -29,7 +30,6 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,8 @@ final class GroupOffsetClient {
         Node leader = partitionCount == null
                 ? null
                 : cluster.leaderFor(new TopicPartition(
-                        Topic.GROUP_METADATA_TOPIC_NAME, getOffsetsPartition(group, partitionCount)));
+                        Topic.GROUP_METADATA_TOPIC_NAME,
+                        ClampedPosition.getGroupPartition(group.getGroupId(), partitionCount)));
         if (leader == null) {
             brokers.getMetadata().addTopic(Topic.GROUP_METADATA_TOPIC_NAME);
             brokers.getMetadata().requestUpdate(false);
@@ -127,8 +128,9 @@ final class GroupOffsetClient {
     void probeCoordinators(List<GroupHistory> groups, Consumer<Boolean> onCompletion) {
         Integer partitionCount = brokers.getMetadata().fetch().partitionCountForTopic(Topic.GROUP_METADATA_TOPIC_NAME);
         Map<Integer, GroupHistory> probes = new HashMap<>();
-        groups.forEach(
-                group -> probes.put(getOffsetsPartition(group, Objects.requireNonNullElse(partitionCount, 1)), group));
+        groups.forEach(group -> probes.put(
+                ClampedPosition.getGroupPartition(group.getGroupId(), Objects.requireNonNullElse(partitionCount, 1)),
+                group));
         List<Boolean> results = new ArrayList<>();
         for (GroupHistory group : probes.values()) {
             fetchOffsets(List.of(group), false, offsets -> {
@@ -148,10 +150,6 @@ final class GroupOffsetClient {
         int brokerCount = Math.max(1, brokers.getMetadata().fetch().nodes().size());
         int connectionCount = Math.max(MIN_COMMIT_CONNECTIONS_PER_BROKER, COMMIT_CONNECTION_COUNT / brokerCount);
         return 1 + FETCH_CONNECTION_COUNT + Math.floorMod(group.getGroupId().hashCode(), connectionCount);
-    }
-
-    private static int getOffsetsPartition(GroupHistory group, int partitionCount) {
-        return Utils.abs(group.getGroupId().hashCode()) % partitionCount;
     }
 
     private OffsetFetchRequestGroup createFetchGroup(GroupHistory group) {
