@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sitemirror.testbed.TestbedMain;
 import io.sitemirror.testbed.checker.ViolationKind;
-import io.sitemirror.testbed.testing.StopsSharedTestbed;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -14,12 +13,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /**
  * A short run of {@code chaos}. Bounds on time and rate need idle cores, so only the command itself checks them. Nine brokers
  * saturate a few cores even without faults, so a small machine runs one broker per site and no broker faults.
  */
-@StopsSharedTestbed
+@Isolated
 class ChaosIT {
     private static final boolean REPLICATED = Runtime.getRuntime().availableProcessors() >= 8;
     private static final String SIZE_OPTIONS = REPLICATED

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.extension.AfterEachCallback;
-import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
@@ -26,18 +25,6 @@ import org.junit.platform.commons.support.AnnotationSupport;
  */
 final class SharedTestbed extends TypeBasedParameterResolver<Testbed> implements AfterEachCallback {
     static final String LOCK = "shared-testbed";
-
-    static final class StopCallback implements BeforeAllCallback {
-        @Override
-        public void beforeAll(ExtensionContext context) {
-            Fixture fixture = context.getRoot()
-                    .getStore(ExtensionContext.Namespace.GLOBAL)
-                    .remove(LOCK, Fixture.class);
-            if (fixture != null) {
-                fixture.close();
-            }
-        }
-    }
 
     private record Fixture(Testbed testbed, Map<String, LinkShape> initialShapes, String initialConfig)
             implements AutoCloseable {
