@@ -70,3 +70,18 @@ eviction and no rebalance. Pausing each of three brokers for 16 s caused none ei
 Seed 7819 took 0.31 s instead of 0.29 s after a worker left. Both peers heard of the rebalance while a heartbeat was in flight,
 which the coordinator had answered just before, so they waited for their next tick. Such a heartbeat is now repeated at once.
 [scaling.md](scaling.md#false-evictions) has the false evictions of a wide site.
+
+## A deleted group's generation
+
+Seeds 6342 and 56590 converged 12.2 s and 12.1 s after the last fault, and 12 s is expected. In both, the group had been deleted,
+and one worker waited 10 s for a lost JoinGroup response. It still announced the deleted group's higher generation. During the
+rebalance that admitted it, no sender was confirmed, so the other site adopted that assignment again, and then treated the new one
+as a regression, which takes 2 s.
+
+| Option | Verdict |
+|---|---|
+| Repeat a JoinGroup request before its timeout | Not built. The pending request blocks its connection, and a first member that joins again restarts `group.initial.rebalance.delay.ms`. |
+| Ignore unconfirmed assignments | Not built. A site would miss an assignment that a coordinator failover follows at once. |
+| Accept a confirmed generation above the last confirmed one at once | Chosen |
+
+The first guess was one of four commits since the last full pass. The defect was older; they only changed which seeds reach it.

@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A higher generation replaces the known assignment at once. Generations restart when Kafka deletes an empty
  * group, so any other confirmed assignment replaces it once no sender has confirmed it for {@link #REGRESSION_DELAY_TICKS}.
+ * A worker that has not rejoined still announces the deleted group's generation, unconfirmed. That must not cause the
+ * delay again, so a confirmed assignment is also compared with the last confirmed one.
  *
  * <p>The first assignment may also come from a worker of the local site. A seed without a lease can answer only a few
  * workers, and one answer then suffices for all.
@@ -47,6 +49,7 @@ final class RemoteSiteTracker {
     /** Null until a state was applied. */
     private @Nullable String clusterId;
 
+    private int confirmedGeneration;
     private int ticksSinceConfirmation;
     private int mismatchTicks;
     private int unreachableTicks;
@@ -142,14 +145,16 @@ final class RemoteSiteTracker {
             assignment = null;
         } else if (previous == null
                 || state.assignment().generation() > previous.generation()
+                || (confirmed && state.assignment().generation() > confirmedGeneration)
                 || (confirmed && ticksSinceConfirmation == REGRESSION_DELAY_TICKS)) {
             assignment = state.assignment();
         }
-        boolean changed = !Objects.equals(previous, assignment);
-        if (changed || (confirmed && state.assignment().equals(assignment))) {
+        if (confirmed && state.assignment().equals(assignment)) {
+            confirmedGeneration = state.assignment().generation();
             ticksSinceConfirmation = 0;
         }
-        if (changed) {
+        if (!Objects.equals(previous, assignment)) {
+            ticksSinceConfirmation = 0;
             onChange.run();
         }
     }

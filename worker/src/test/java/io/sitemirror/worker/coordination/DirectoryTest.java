@@ -49,6 +49,27 @@ class DirectoryTest {
     }
 
     @Test
+    void generationOfADeletedGroupDoesNotDelayALaterAssignment() {
+        north.getWorker(2).process().kill();
+        deployment.waitUntilConverged();
+        int generation = north.getAssignment().generation();
+        north.coordinator.setIsolated(north.getAddress(0), true);
+        north.coordinator.deleteGroup();
+        deployment.advanceMillis(20_000);
+        assertThat(harbor.getWorker(0).getAssignment("north").generation()).isLessThan(generation);
+        // Harbor falls back to the seed, which still announces the deleted group's assignment.
+        north.getWorker(1).membership().startLeaving();
+        deployment.advanceMillis(10);
+        north.getWorker(1).process().kill();
+        deployment.advanceMillis(1_000);
+        north.coordinator.setIsolated(north.getAddress(0), false);
+        north.startWorker(0);
+
+        assertThat(deployment.waitUntilConverged()).isLessThan(Duration.ofMillis(700));
+        assertThat(north.getAssignment().generation()).isLessThanOrEqualTo(generation);
+    }
+
+    @Test
     void refusesARebuiltClusterUntilTheConfigurationNamesItsId() {
         harbor.registry = new InMemorySiteRegistry("rebuilt");
         harbor.startWorker(0);
