@@ -28,7 +28,7 @@ final class BootstrapProbe {
 
     /** Returns the other bootstrap servers if exactly one is silent. Blocks for at most 2 s. */
     static Optional<List<String>> findResponsiveServers(KafkaClients clients) {
-        try (KafkaEventLoop eventLoop = new KafkaEventLoop("bootstrap", clients.createProperties("bootstrap"))) {
+        try (KafkaEventLoop eventLoop = clients.createEventLoop("bootstrap")) {
             BootstrapProbe probe = new BootstrapProbe(eventLoop);
             // Queued before the start, because the first metadata response replaces the bootstrap servers.
             eventLoop.execute(probe::sendRequests);

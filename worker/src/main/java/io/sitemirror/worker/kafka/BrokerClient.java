@@ -55,19 +55,21 @@ public final class BrokerClient {
     private final Map<Integer, Node> unlistedBrokers = new HashMap<>();
     private final Metrics metrics = new Metrics();
     private final BufferRecycler buffers = new BufferRecycler();
+    private final ResponsiveBrokers responsiveBrokers;
     private final Executor callbackExecutor;
     private final TopicMetadata metadata;
     private final NetworkClient client;
     private final StallMonitor stallMonitor;
     private final int requestTimeoutMs;
 
-    BrokerClient(Map<String, Object> clientProperties, Executor callbackExecutor) {
+    BrokerClient(Map<String, Object> clientProperties, ResponsiveBrokers responsiveBrokers, Executor callbackExecutor) {
+this.responsiveBrokers = responsiveBrokers;
         this.callbackExecutor = callbackExecutor;
         AdminClientConfig config = new AdminClientConfig(clientProperties);
         LogContext logContext = new LogContext();
         requestTimeoutMs = config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
         metadata = new TopicMetadata(logContext);
-        client = NetworkClients.createClient(config, metadata, metrics, buffers, logContext);
+        client = NetworkClients.createClient(config, metadata, metrics, buffers, responsiveBrokers, logContext);
         stallMonitor = new StallMonitor(client, metadata);
         metadata.addUpdateListener(unlistedBrokers::clear);
     }
@@ -249,6 +251,7 @@ public final class BrokerClient {
             ClientResponse response, Consumer<R> onResponse, Consumer<KafkaException> onFailure) {
         stallMonitor.onRequestEnded(response.destination(), response.receivedTimeMs());
         if (response.hasResponse()) {
+responsiveBrokers.recordResponse(Integer.parseInt(response.destination()), response.receivedTimeMs());
             callbackExecutor.execute(() -> {
                 outageDetector.recordResponse(System.nanoTime());
                 onResponse.accept((R) response.responseBody());

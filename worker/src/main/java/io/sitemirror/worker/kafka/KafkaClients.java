@@ -20,6 +20,7 @@ public final class KafkaClients {
             CommonClientConfigs.SEND_BUFFER_CONFIG, "-1",
             CommonClientConfigs.RECEIVE_BUFFER_CONFIG, "-1");
 
+    private final ResponsiveBrokers responsiveBrokers = new ResponsiveBrokers();
     private final Map<String, ?> siteProperties;
 
     public KafkaClients(Map<String, ?> siteProperties) {
@@ -72,8 +73,12 @@ public final class KafkaClients {
 
     /** Starts a thread named {@code name} with its own broker connections. */
     public KafkaEventLoop startEventLoop(String name) {
-        KafkaEventLoop eventLoop = new KafkaEventLoop(name, createProperties(name));
+        KafkaEventLoop eventLoop = createEventLoop(name);
         eventLoop.start();
         return eventLoop;
+    }
+
+    KafkaEventLoop createEventLoop(String name) {
+        return new KafkaEventLoop(name, createProperties(name), responsiveBrokers);
     }
 }

@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  * <p>An exception from a task or callback is a bug: it ends the thread and reaches the uncaught exception handler.
  */
 public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable {
-    private static final long MAX_POLL_TIMEOUT_NANOS = 1_000_000_000;
+    private static final long MAX_POLL_TIMEOUT_NANOS = StallMonitor.CHECK_INTERVAL_MS * 1_000_000;
     private static final int MAX_TASKS_PER_POLL = 256;
     private static final long READ_COALESCING_NANOS = 500_000;
     private static final long CLOSE_TIMEOUT_MS = 5_000;
@@ -29,8 +29,8 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
     private boolean running = true;
     private int emptyPollCount;
 
-    KafkaEventLoop(String name, Map<String, Object> clientProperties) {
-        brokerClient = new BrokerClient(clientProperties, tasks::add);
+    KafkaEventLoop(String name, Map<String, Object> clientProperties, ResponsiveBrokers responsiveBrokers) {
+        brokerClient = new BrokerClient(clientProperties, responsiveBrokers, tasks::add);
         thread = DaemonThreads.createThread(name, this::run);
     }
 

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.kafka;
 
+import org.apache.kafka.clients.LeastLoadedNode;
+import org.apache.kafka.common.Node;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;
@@ -23,7 +25,7 @@ final class NetworkClients {
     private NetworkClients() {}
 
     static NetworkClient createClient(
-            AbstractConfig config, Metadata metadata, Metrics metrics, BufferRecycler buffers, LogContext logContext) {
+            AbstractConfig config, Metadata metadata, Metrics metrics, BufferRecycler buffers, ResponsiveBrokers responsiveBrokers, LogContext logContext) {
         List<String> bootstrapServers = config.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
         ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrapServers, metadata);
         Selector selector = new Selector(
@@ -62,6 +64,17 @@ final class NetworkClients {
                 MetadataRecoveryStrategy.forName(
                         config.getString(CommonClientConfigs.METADATA_RECOVERY_STRATEGY_CONFIG)),
                 ClientUtils.bootstrapConfiguration(config, bootstrapServers),
-                config.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG));
+                config.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG)) {
+            @Override
+            public LeastLoadedNode leastLoadedNode(long nowMs) {
+                LeastLoadedNode leastLoaded = super.leastLoadedNode(nowMs);
+                if (leastLoaded.node() == null) {
+                    return leastLoaded;
+                }
+                Node broker = responsiveBrokers.selectBroker(leastLoaded.node(), metadata.fetch().nodes(),
+                        node -> !connectionFailed(node) || connectionDelay(node, nowMs) == 0, nowMs);
+                return new LeastLoadedNode(broker, true);
+            }
+        };
     }
 }

@@ -13,7 +13,7 @@ import org.apache.kafka.common.Node;
  * closed. A metadata request can itself go to the frozen broker, so it has a short timeout that doubles with each expiry.
  */
 final class StallMonitor {
-    private static final long CHECK_INTERVAL_MS = 500;
+    static final long CHECK_INTERVAL_MS = 500;
     private static final long MIN_STALL_MS = 1_000;
 
     private static final class PendingRequests {
