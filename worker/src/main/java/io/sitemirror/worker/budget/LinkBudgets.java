@@ -107,7 +107,11 @@ public final class LinkBudgets implements AutoCloseable {
         assignments = newAssignments;
         SiteAssignment local = assignments.get(site);
         if (local != null) {
-            pacers.setWorkerCount(local.workers().size());
+            if (local.workers().contains(membership.getSelf())) {
+                pacers.setWorkerCount(local.workers().size());
+            } else {
+                pacers.onEviction();
+            }
             if (leaderGenerations != null && !leaderGenerations.isContinuedBy(local.generation())) {
                 grantors.clear();
             } else if (leaderGenerations != null && leaderGenerations.last() != local.generation()) {

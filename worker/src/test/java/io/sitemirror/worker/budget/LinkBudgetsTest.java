@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.budget.SimulatedLink.Worker;
 import io.sitemirror.worker.status.Problem;
 import java.util.List;
@@ -58,6 +59,30 @@ class LinkBudgetsTest {
         link.simulation.advanceTime(ofMillis(400));
 
         assertThat(link.measureUtilization(link.inboundWire, ofSeconds(1))).isGreaterThan(0.95);
+    }
+
+    /** Each worker last saw itself as its site's only member, and the reserves are a quarter of this budget. */
+    @Test
+    void evictedWorkersThatKeepRunningStayWithinASmallBudget() {
+        link = new SimulatedLink(1, 1, ofMillis(90));
+        link.config.set(TestConfigs.parse("""
+                sites:
+                  north: {bootstrap.servers: "north:1", workers: ["north:11"]}
+                  east: {bootstrap.servers: "east:1", workers: ["east:11"]}
+                  harbor: {bootstrap.servers: "harbor:1", workers: ["harbor:11", "harbor:12", "harbor:13"]}
+                tls: {enabled: false}
+                links: {uplink: {site: harbor, peers: [north, east], budget: 4Mbit}}
+                """));
+        for (int count = 0; count < 3; count++) {
+            if (count > 0) {
+                link.harbor.evictMember(link.harbor.members.get(0));
+                link.harbor.startWorker();
+            }
+            link.harbor.members.get(0).control.startBacklog();
+            link.simulation.advanceTime(ofSeconds(10));
+        }
+
+        assertThat(link.outboundWire.getPeakRate()).isBetween(400_000L, 500_000L);
     }
 
     @Test

@@ -137,7 +137,7 @@ final class SimulatedLink {
             this.site = site;
             process = new SimulatedProcess(simulation, clockOffset);
             LinkPacers pacers = new LinkPacers(site.name, process);
-            config.subscribe(process, newConfig -> pacers.setLinks(newConfig.links()));
+            config.subscribe(process, pacers::applyConfig);
             pacer = pacers.getPacer(LINK_NAME);
             data = new SimulatedLoad(process, pacer, site.wire, Priority.DATA);
             control = new SimulatedLoad(process, pacer, site.wire, Priority.CONTROL);

@@ -75,7 +75,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             throws IOException {
         NettyTransport transport = create(site, config, problems);
         transport.configSubscription = config.subscribe(transport.scheduler, newConfig -> {
-            transport.pacers.setLinks(newConfig.links());
+            transport.pacers.applyConfig(newConfig);
             transport.registry.applyConfig();
         });
         transport.scheduleReload();

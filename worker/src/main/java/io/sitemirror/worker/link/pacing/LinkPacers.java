@@ -1,5 +1,6 @@
 package io.sitemirror.worker.link.pacing;
 
+import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.LinkConfig;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.util.HashMap;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker's pacers, by link. The transport sends through them, and the budget gives them leases. */
 public final class LinkPacers {
-    /** The site size from which a worker computes its reserve until it has an assignment. */
+    /** The site size from which a worker computes its reserve while it is not a member of its site's group. */
     private static final int ASSUMED_WORKER_COUNT = 8;
 
     private final Map<String, Pacer> pacersByLink = new HashMap<>();
@@ -16,6 +17,7 @@ public final class LinkPacers {
     private final String site;
     private final Scheduler scheduler;
     private Map<String, LinkConfig> links = Map.of();
+    private int seedCount;
     private int workerCount = ASSUMED_WORKER_COUNT;
 
     public LinkPacers(String site, Scheduler scheduler) {
@@ -28,13 +30,19 @@ public final class LinkPacers {
         return scheduler;
     }
 
-    public void setLinks(Map<String, LinkConfig> newLinks) {
-        links = newLinks;
+    public void applyConfig(MirrorConfig config) {
+        links = config.links();
+        seedCount = config.getSite(site).workers().size();
+        updatePacers();
+    }
+
+    /** Members, starting workers and paused ones know different worker counts, but the same number of seed addresses. */
+    private void updatePacers() {
         pacersByLink.keySet().retainAll(links.keySet());
         pacersByPeerSite.clear();
         links.forEach((name, link) -> {
             Pacer pacer = getPacer(name);
-            pacer.setReserve(BudgetSplit.getWorkerReserve(link, site, workerCount));
+            pacer.setReserve(BudgetSplit.getWorkerReserve(link, site, Math.max(seedCount, workerCount)));
             if (link.site().equals(site)) {
                 link.peers().forEach(peer -> pacersByPeerSite.put(peer, pacer));
             } else if (link.peers().contains(site)) {
@@ -46,7 +54,12 @@ public final class LinkPacers {
     /** Sets the number of workers that share this site's reserves. */
     public void setWorkerCount(int newWorkerCount) {
         workerCount = newWorkerCount;
-        setLinks(links);
+        updatePacers();
+    }
+
+    /** Lowers the reserve to that of a starting worker, because the members divide the reserves among themselves. */
+    public void onEviction() {
+        setWorkerCount(Math.max(workerCount, ASSUMED_WORKER_COUNT));
     }
 
     public Pacer getPacer(String linkName) {
