@@ -28,9 +28,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Silence evicts only a peer that this observer has heard. Each eviction gives observers new peers, so slow
  * connection attempts would otherwise cause further evictions, and one observer that receives nothing would evict the whole ring.
+ * Neither applies to an observer that observes all other workers and hears one of them.
  *
- * <p>An observer evicts an incarnation again only after it was healthy for {@link #RECOVERY_TICKS}. A worker that
- * reaches the brokers but not its peers thus costs a bounded number of rebalances.
+ * <p>An observer evicts an incarnation again only after hearing from it, and at most {@link #MAX_EVICTION_COUNT} times until it
+ * was healthy for {@link #RECOVERY_TICKS}. A worker that reaches the brokers but not its peers thus costs a bounded number of rebalances.
  */
 final class FailureDetector {
     static final Duration TICK_INTERVAL = Duration.ofMillis(250);
@@ -41,14 +42,19 @@ final class FailureDetector {
     private static final int SILENCE_TIMEOUT_TICKS = 10;
     private static final int ISOLATION_TIMEOUT_TICKS = 8;
     private static final int RECOVERY_TICKS = 12;
+    private static final int MAX_EVICTION_COUNT = 3;
+    private static final int LATE_HEARTBEAT_TICKS = 4;
     private static final int REPORT_DELAY_TICKS = 60;
+
+    /** @param recovered whether the worker has since announced that it reaches the coordinator */
+    private record Evictions(WorkerInfo worker, int count, boolean recovered) {}
 
     private final Map<WorkerInfo, Peer> peers = new LinkedHashMap<>();
 
     /** Outlives a worker's absence from the assignment, which its eviction causes. */
-    private final Map<HostPort, WorkerInfo> evictedWorkers = new LinkedHashMap<>() {
+    private final Map<HostPort, Evictions> evictedWorkers = new LinkedHashMap<>() {
         @Override
-        protected boolean removeEldestEntry(Map.Entry<HostPort, WorkerInfo> eldest) {
+        protected boolean removeEldestEntry(Map.Entry<HostPort, Evictions> eldest) {
             return size() > 1_000;
         }
     };
@@ -100,6 +106,11 @@ final class FailureDetector {
                 .toList();
     }
 
+    private boolean canEvictUnheardPeers() {
+        return successors.size() <= OBSERVED_SUCCESSOR_COUNT
+                && peers.values().stream().anyMatch(peer -> peer.heardTicks >= SILENCE_TIMEOUT_TICKS / 2);
+    }
+
     private void updatePeers() {
         Set<WorkerInfo> obsoleteWorkers = new LinkedHashSet<>(peers.keySet());
         int healthyCount = 0;
@@ -119,6 +130,7 @@ final class FailureDetector {
         private int silentTicks;
         private int isolatedTicks;
         private int healthyTicks;
+        private int heardTicks;
         private boolean heartbeatReceived;
         private boolean rebalancing;
         private boolean evictionInFlight;
@@ -131,6 +143,7 @@ final class FailureDetector {
 
         void onTick() {
             silentTicks++;
+            heardTicks = receiver.isConnected() ? Math.min(heardTicks + 1, SILENCE_TIMEOUT_TICKS) : 0;
             // During a coordinator failover no worker reaches the coordinator, and none is isolated.
             boolean isolated = member.isCoordinatorReachable()
                     && receiver.isConnected()
@@ -142,10 +155,11 @@ final class FailureDetector {
                 evictedWorkers.remove(worker.address());
             }
             if (reason != null
-                    && (heartbeatReceived || isRefusingConnections())
+                    && (heartbeatReceived || isRefusingConnections() || canEvictUnheardPeers())
                     && !evictionInFlight
                     && member.isCoordinatorReachable()
-                    && !worker.equals(evictedWorkers.get(worker.address()))) {
+                    && getEvictions().recovered()
+                    && getEvictions().count() < MAX_EVICTION_COUNT) {
                 evictWorker(reason);
             }
             if (silentTicks >= REPORT_DELAY_TICKS && member.isStable() && member.isCoordinatorReachable()) {
@@ -175,6 +189,11 @@ final class FailureDetector {
             clearProblem();
         }
 
+        private Evictions getEvictions() {
+            Evictions evictions = evictedWorkers.get(worker.address());
+            return evictions != null && evictions.worker().equals(worker) ? evictions : new Evictions(worker, 0, true);
+        }
+
         private boolean isRefusingConnections() {
             return receiver.getLastFailure() instanceof ConnectException;
         }
@@ -182,8 +201,18 @@ final class FailureDetector {
         private void onHeartbeat() {
             clearProblem();
             heartbeatReceived = true;
+            if (silentTicks >= LATE_HEARTBEAT_TICKS) {
+                LOG.info(
+                        "Worker {} sent no heartbeat for {} ms",
+                        worker.address(),
+                        silentTicks * TICK_INTERVAL.toMillis());
+            }
             silentTicks = 0;
             Announcement announcement = receiver.getAnnouncement();
+            if (announcement.getCoordinatorReachable() && !getEvictions().recovered()) {
+                evictedWorkers.put(
+                        worker.address(), new Evictions(worker, getEvictions().count(), true));
+            }
             if (announcement.getRebalancing() && !rebalancing) {
                 // Passes a rebalance around the ring, which is faster than waiting for each worker's next tick.
                 member.checkForRebalance();
@@ -209,7 +238,9 @@ final class FailureDetector {
                     reason,
                     () -> {
                         evictionInFlight = false;
-                        evictedWorkers.put(worker.address(), worker);
+                        evictedWorkers.put(
+                                worker.address(),
+                                new Evictions(worker, getEvictions().count() + 1, false));
                         member.checkForRebalance();
                     },
                     failure -> evictionInFlight = false);

@@ -2,14 +2,16 @@ package io.sitemirror.worker.coordination;
 
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.kafka.membership.GroupProtocol;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Gives the failure detector the group's members while this worker waits for its first assignment. If all assigned workers
- * have failed, nobody else evicts them, and the rebalance would wait for their session timeout.
+ * Gives the failure detector the group's members while this worker waits for an assignment. A rebalance would otherwise wait for
+ * the session timeout of a failed member that is in no running worker's assignment.
  */
 final class MemberLookup {
     private static final int INTERVAL_TICKS = 2;
@@ -27,7 +29,9 @@ final class MemberLookup {
     }
 
     void onTick() {
-        if (isWaiting() && member.isCoordinatorReachable() && ++waitingTicks % INTERVAL_TICKS == 0) {
+        if (!isWaiting()) {
+            waitingTicks = 0;
+        } else if (member.isCoordinatorReachable() && ++waitingTicks % INTERVAL_TICKS == 0) {
             protocol.listMembers(this::applyInstanceIds, failure -> {});
         }
     }
@@ -37,13 +41,18 @@ final class MemberLookup {
     }
 
     private boolean isWaiting() {
-        return !stopped && member.getAssignment() == null;
+        return !stopped && !member.isStable();
     }
 
     private void applyInstanceIds(List<String> instanceIds) {
         if (isWaiting()) {
-            onMembers.accept(
-                    instanceIds.stream().flatMap(MemberLookup::parseWorker).toList());
+            Map<HostPort, WorkerInfo> workers = new LinkedHashMap<>();
+            SiteAssignment assignment = member.getAssignment();
+            Stream.concat(
+                            assignment == null ? Stream.of() : assignment.workers().stream(),
+                            instanceIds.stream().flatMap(MemberLookup::parseWorker))
+                    .forEach(worker -> workers.putIfAbsent(worker.address(), worker));
+            onMembers.accept(List.copyOf(workers.values()));
         }
     }
 

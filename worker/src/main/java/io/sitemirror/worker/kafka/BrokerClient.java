@@ -63,7 +63,7 @@ public final class BrokerClient {
     private final int requestTimeoutMs;
 
     BrokerClient(Map<String, Object> clientProperties, ResponsiveBrokers responsiveBrokers, Executor callbackExecutor) {
-this.responsiveBrokers = responsiveBrokers;
+        this.responsiveBrokers = responsiveBrokers;
         this.callbackExecutor = callbackExecutor;
         AdminClientConfig config = new AdminClientConfig(clientProperties);
         LogContext logContext = new LogContext();
@@ -251,7 +251,7 @@ this.responsiveBrokers = responsiveBrokers;
             ClientResponse response, Consumer<R> onResponse, Consumer<KafkaException> onFailure) {
         stallMonitor.onRequestEnded(response.destination(), response.receivedTimeMs());
         if (response.hasResponse()) {
-responsiveBrokers.recordResponse(Integer.parseInt(response.destination()), response.receivedTimeMs());
+            responsiveBrokers.recordResponse(Integer.parseInt(response.destination()), response.receivedTimeMs());
             callbackExecutor.execute(() -> {
                 outageDetector.recordResponse(System.nanoTime());
                 onResponse.accept((R) response.responseBody());

@@ -1,16 +1,16 @@
 package io.sitemirror.worker.kafka;
 
-import org.apache.kafka.clients.LeastLoadedNode;
-import org.apache.kafka.common.Node;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.LeastLoadedNode;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.NetworkReceive;
@@ -25,7 +25,12 @@ final class NetworkClients {
     private NetworkClients() {}
 
     static NetworkClient createClient(
-            AbstractConfig config, Metadata metadata, Metrics metrics, BufferRecycler buffers, ResponsiveBrokers responsiveBrokers, LogContext logContext) {
+            AbstractConfig config,
+            Metadata metadata,
+            Metrics metrics,
+            BufferRecycler buffers,
+            ResponsiveBrokers responsiveBrokers,
+            LogContext logContext) {
         List<String> bootstrapServers = config.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
         ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrapServers, metadata);
         Selector selector = new Selector(
@@ -71,8 +76,11 @@ final class NetworkClients {
                 if (leastLoaded.node() == null) {
                     return leastLoaded;
                 }
-                Node broker = responsiveBrokers.selectBroker(leastLoaded.node(), metadata.fetch().nodes(),
-                        node -> !connectionFailed(node) || connectionDelay(node, nowMs) == 0, nowMs);
+                Node broker = responsiveBrokers.selectBroker(
+                        leastLoaded.node(),
+                        metadata.fetch().nodes(),
+                        node -> !connectionFailed(node) || connectionDelay(node, nowMs) == 0,
+                        nowMs);
                 return new LeastLoadedNode(broker, true);
             }
         };

@@ -5,9 +5,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.budget.SimulatedLink.Worker;
 import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.TestConfigs;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

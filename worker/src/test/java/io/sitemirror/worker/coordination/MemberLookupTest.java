@@ -34,6 +34,18 @@ class MemberLookupTest {
     }
 
     @Test
+    void newWorkersThatHearEachOtherEvictAPausedWorker() {
+        Site north = deployment.addSite("north", 1);
+        deployment.waitUntilConverged();
+
+        north.getWorker(0).process().pause();
+        north.startWorker(1);
+        north.startWorker(2);
+
+        assertThat(deployment.waitUntilConverged()).isLessThan(Duration.ofMillis(3_500));
+    }
+
+    @Test
     void newWorkerEvictsTheOnlyOtherWorkerIfThatIsIsolated() {
         Site north = deployment.addSite("north", 1);
         deployment.waitUntilConverged();

@@ -119,6 +119,21 @@ class MembershipSimulationTest {
     }
 
     @Test
+    void evictsAWorkerThatFailsAgainRightAfterItsReturn() {
+        Site north = startSite(WORKER_COUNT);
+        Worker worker = north.getWorker(2);
+        worker.process().pause();
+        deployment.advanceMillis(4_000);
+        worker.process().resume();
+        deployment.advanceMillis(1_000);
+        assertThat(north.getAssignment().workers()).contains(worker.membership().getSelf());
+
+        worker.process().pause();
+
+        assertThat(deployment.waitUntilConverged()).isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
     void restartedWorkerReplacesItsOldIncarnationWithoutAnObserver() {
         startSite(1).startWorker(0);
 

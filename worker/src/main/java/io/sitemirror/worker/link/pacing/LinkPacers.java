@@ -1,7 +1,7 @@
 package io.sitemirror.worker.link.pacing;
 
-import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.LinkConfig;
+import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
