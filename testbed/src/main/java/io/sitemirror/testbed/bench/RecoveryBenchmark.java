@@ -113,6 +113,7 @@ final class RecoveryBenchmark extends Benchmark {
         report.put("link_utilization", (toHarborMegabits + fromHarborMegabits) / 2 / budgetMegabits);
         report.put("link_utilization_to_harbor", toHarborMegabits / budgetMegabits);
         report.put("link_utilization_from_harbor", fromHarborMegabits / budgetMegabits);
+        reportLinkPhases(experiment.getLink(), outage, recoverySeconds, report);
         report.put("north_east_lag_p99_ms", recovery.getCopyLagsMs(List.of(Testbed.NORTH, Testbed.EAST), 99));
         report.put("worker_cores", recovery.getCores(Measurement.WORKERS));
         report.put("worker_rss_mb", recovery.getMaxWorkerRssMegabytes());
@@ -126,6 +127,21 @@ final class RecoveryBenchmark extends Benchmark {
         if (northWorkerUri != null) {
             experiment.printStep("All copies are current " + recoverySeconds + " s after the link returned");
             NorthOutage.runOnSites(experiment, northWorkerUri, report);
+        }
+    }
+
+    private void reportLinkPhases(@Nullable HarborLink link, Outage outage, double recoverySeconds, Report report) {
+        if (link == null) {
+            return;
+        }
+        for (Direction direction : Direction.values()) {
+            LinkPhases phases = LinkPhases.fromSeries(
+                    link.getTraffic(direction, outage.endMs()),
+                    recoverySeconds,
+                    options.getBudgetBitsPerSecond() / 8.0);
+            report.put("link_ramp_s_" + direction.label, phases.rampSeconds());
+            report.put("link_backlog_utilization_" + direction.label, phases.utilization());
+            report.put("link_tail_s_" + direction.label, phases.tailSeconds());
         }
     }
 
