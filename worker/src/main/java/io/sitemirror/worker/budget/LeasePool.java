@@ -80,12 +80,13 @@ final class LeasePool {
             });
         });
 
-        leases.forEach((id, lease) -> {
-            if (lease.isExpired(nowNanos)) {
-                expiredMemberGenerations.put(id, lease.getMemberGeneration());
+        for (var entries = leases.entrySet().iterator(); entries.hasNext(); ) {
+            Map.Entry<HolderId, Lease> entry = entries.next();
+            if (entry.getValue().isExpired(nowNanos)) {
+                expiredMemberGenerations.put(entry.getKey(), entry.getValue().getMemberGeneration());
+                entries.remove();
             }
-        });
-        leases.values().removeIf(lease -> lease.isExpired(nowNanos));
+        }
     }
 
     /**
