@@ -49,13 +49,13 @@ final class FetchContext {
     private final KafkaEventLoop eventLoop;
     private final TopicMetadata metadata;
     private final EpochRegressionCheck regressionCheck;
-    private final Duration fetchInterval;
+    private final TailSchedule tailSchedule;
     private final int catchUpFetcherCount;
     private boolean restoreCheckPending;
 
     FetchContext(KafkaEventLoop eventLoop, Duration fetchInterval, int catchUpFetcherCount) {
         this.eventLoop = eventLoop;
-        this.fetchInterval = fetchInterval;
+        tailSchedule = new TailSchedule(fetchInterval);
         this.catchUpFetcherCount = catchUpFetcherCount;
         metadata = eventLoop.getBrokerClient().getMetadata();
         regressionCheck = new EpochRegressionCheck(eventLoop.getBrokerClient());
@@ -88,7 +88,7 @@ final class FetchContext {
                     IntStream.rangeClosed(1, catchUpFetcherCount)
                             .mapToObj(index -> new CatchUpFetcher(this, brokerId, firstIndex + index, isolation))
                             .toList(),
-                    new TailFetcher(this, brokerId, firstIndex, isolation, fetchInterval));
+                    new TailFetcher(this, brokerId, firstIndex, isolation, tailSchedule));
         });
     }
 

@@ -28,15 +28,10 @@ final class TailFetcher extends Fetcher {
     private static final Duration MAX_WAIT = Duration.ofMillis(250);
     private static final Duration JOIN_TIMEOUT = Duration.ofMillis(20);
 
-    /**
-     * A broker reads every partition of the session on each fetch. A larger session waits a multiple of the interval, which bounds that cost; see {@code journal/fetch-strategy.md}.
-     */
-    private static final int PARTITIONS_PER_INTERVAL = 500;
-
     private final Map<PartitionKey, SessionPartition> partitions = new LinkedHashMap<>();
     private final Set<SessionPartition> changedPartitions = new LinkedHashSet<>();
     private final List<BrokerCursor> joiningCursors = new ArrayList<>();
-    private final long intervalNanos;
+    private final TailSchedule schedule;
     private int sessionId = FetchMetadata.INVALID_SESSION_ID;
     private int sessionEpoch = FetchMetadata.INITIAL_EPOCH;
     private long nextFetchNanos;
@@ -44,9 +39,10 @@ final class TailFetcher extends Fetcher {
     private long caughtUpRequestCount;
     private long caughtUpNanos = Long.MIN_VALUE;
 
-    TailFetcher(FetchContext context, int brokerId, int connectionIndex, IsolationLevel isolation, Duration interval) {
+    TailFetcher(
+            FetchContext context, int brokerId, int connectionIndex, IsolationLevel isolation, TailSchedule schedule) {
         super(context, brokerId, connectionIndex, isolation);
-        intervalNanos = Math.max(1, interval.toNanos());
+        this.schedule = schedule;
         nextFetchNanos = context.getScheduler().getNanoTime();
     }
 
@@ -54,7 +50,7 @@ final class TailFetcher extends Fetcher {
     void addCursor(BrokerCursor cursor) {
         if (joiningCursors.isEmpty()) {
             long previousRequestCount = requestCount;
-            context.getScheduler().schedule(JOIN_TIMEOUT.plusNanos(getIntervalCount() * intervalNanos), () -> {
+            context.getScheduler().schedule(JOIN_TIMEOUT.plusNanos(schedule.getPeriodNanos(partitions.size())), () -> {
                 if (requestCount == previousRequestCount) {
                     takeJoiningCursors().forEach(BrokerCursor::requestFetch);
                 }
@@ -77,9 +73,7 @@ final class TailFetcher extends Fetcher {
 
     @Override
     boolean fillRequest(FetchRequestData request) {
-        // Multiples of the interval align the fetches of all brokers, so that their responses share wake-ups.
-        nextFetchNanos = (Math.floorDiv(context.getScheduler().getNanoTime(), intervalNanos) + getIntervalCount())
-                * intervalNanos;
+        int previousPartitionCount = partitions.size();
         requestCount++;
         for (BrokerCursor cursor : takeJoiningCursors()) {
             if (!cursor.detachIfInactive()) {
@@ -93,6 +87,9 @@ final class TailFetcher extends Fetcher {
         }
         changedPartitions.forEach(partition -> partition.addToRequest(request));
         changedPartitions.clear();
+        schedule.onSessionResized(previousPartitionCount, partitions.size());
+        nextFetchNanos = schedule.getNextFetchNanos(
+                partitions.size(), context.getScheduler().getNanoTime());
         request.setSessionId(sessionId);
         if (partitions.isEmpty()) {
             request.setSessionEpoch(FetchMetadata.FINAL_EPOCH)
@@ -150,14 +147,11 @@ final class TailFetcher extends Fetcher {
         partitions
                 .values()
                 .forEach(partition -> List.copyOf(partition.members).forEach(member -> member.cursor.leaveSession()));
+        schedule.onSessionResized(partitions.size(), 0);
         partitions.clear();
         changedPartitions.clear();
         joiningCursors.clear();
         sessionEpoch = FetchMetadata.INITIAL_EPOCH;
-    }
-
-    private long getIntervalCount() {
-        return Math.max(1, Math.round((double) partitions.size() / PARTITIONS_PER_INTERVAL));
     }
 
     private List<BrokerCursor> takeJoiningCursors() {

@@ -1,0 +1,37 @@
+package io.sitemirror.worker.kafka.fetch;
+
+import java.time.Duration;
+
+/** The times at which the fetch sessions of one reader may send requests; see {@code journal/fetch-strategy.md}. */
+final class TailSchedule {
+    /** A broker reads every partition of a session on each fetch, so a larger session waits several intervals. */
+    private static final int PARTITIONS_PER_INTERVAL = 500;
+
+    /** Bounds the request rate of the reader, whatever the number of brokers. */
+    private static final int MAX_REQUESTS_PER_INTERVAL = 20;
+
+    private final long intervalNanos;
+    private int sessionCount;
+
+    TailSchedule(Duration interval) {
+        intervalNanos = Math.max(1, interval.toNanos());
+    }
+
+    /** Records that the partition count of a session has changed. An empty session sends no requests. */
+    void onSessionResized(int previousPartitionCount, int partitionCount) {
+        sessionCount += Integer.signum(partitionCount) - Integer.signum(previousPartitionCount);
+    }
+
+    long getPeriodNanos(int partitionCount) {
+        long intervalCount = Math.max(
+                Math.round((double) partitionCount / PARTITIONS_PER_INTERVAL),
+                (sessionCount + MAX_REQUESTS_PER_INTERVAL - 1) / MAX_REQUESTS_PER_INTERVAL);
+        return Math.max(1, intervalCount) * intervalNanos;
+    }
+
+    /** Returns a multiple of the session's period, so that the requests to all brokers share wake-ups. */
+    long getNextFetchNanos(int partitionCount, long nowNanos) {
+        long periodNanos = getPeriodNanos(partitionCount);
+        return (Math.floorDiv(nowNanos, periodNanos) + 1) * periodNanos;
+    }
+}
