@@ -23,10 +23,14 @@ final class BacklogEstimator {
         recentEncodedBytes += size;
     }
 
+    /** Returns the estimated size, before encoding, of the records that are not in a payload yet. */
+    long getUnwrittenBytes() {
+        return knownBytes + (long) (unmeasuredStreamCount * measuredBytes / Math.max(1, measuredStreamCount));
+    }
+
     /** Returns the estimate, given the {@code payloadBytes} that have left the streams but are not encoded yet. */
     long getEncodedBytes(int payloadBytes) {
-        double totalBytes =
-                payloadBytes + knownBytes + unmeasuredStreamCount * measuredBytes / Math.max(1, measuredStreamCount);
+        long totalBytes = payloadBytes + getUnwrittenBytes();
         // Heartbeats have no input, so the ratio of an idle connection grows without a bound.
         return (long) (totalBytes * Math.min(1, recentEncodedBytes / recentInputBytes));
     }

@@ -1,16 +1,13 @@
 package io.sitemirror.worker.source;
 
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
  * A queue without duplicates, ordered by descending priority. Every {@value #AGING_PERIOD}th removal takes the oldest
- * element instead, so no priority starves.
+ * element of the lower priorities instead, so no priority starves.
  *
  * <p>Within a priority, elements take turns, but the largest backlog gets up to half of the bytes ahead of its turn. With equal
  * turns, a recovery would end with a few hot partitions that cannot fill the link; see {@code journal/backlog-order.md}.
@@ -18,22 +15,27 @@ import java.util.TreeSet;
 final class FairQueue<T> {
     static final int AGING_PERIOD = 16;
 
-    private record Entry<T>(T element, Level<T> level, long backlog, long sequence) {}
+    /** The node of one element in one queue. The element keeps it, so that no operation needs a lookup. */
+    static final class Entry<T> {
+        private final T element;
+        private Entry<T> previous = this;
+        private Entry<T> next = this;
+        private boolean queued;
+        private int priority;
+        private long backlog;
+        private long sequence;
 
-    /** The elements of one priority. */
-    private static final class Level<T> {
-        private final Set<T> elements = new LinkedHashSet<>();
-        private final TreeSet<Entry<T>> backlogs = new TreeSet<>(
-                Comparator.<Entry<T>>comparingLong(entry -> -entry.backlog()).thenComparingLong(Entry::sequence));
-        private final int priority;
-
-        Level(int priority) {
-            this.priority = priority;
+        Entry(T element) {
+            this.element = element;
         }
     }
 
-    private final Map<T, Entry<T>> entriesInArrivalOrder = new LinkedHashMap<>();
-    private final TreeMap<Integer, Level<T>> levels = new TreeMap<>();
+    /** By priority, the newest entry of a circular list in arrival order. */
+    private final TreeMap<Integer, Entry<T>> newestEntries = new TreeMap<>();
+
+    private final TreeSet<Entry<T>> backlogs = new TreeSet<>(Comparator.<Entry<T>>comparingInt(entry -> entry.priority)
+            .thenComparingLong(entry -> entry.backlog)
+            .thenComparingLong(entry -> -entry.sequence));
     private long addCount;
     private int takeCount;
     private boolean outOfTurn;
@@ -42,44 +44,55 @@ final class FairQueue<T> {
     private long debtBytes;
 
     boolean isEmpty() {
-        return entriesInArrivalOrder.isEmpty();
+        return newestEntries.isEmpty();
     }
 
-    /** Appends {@code element} unless it is already queued. {@code backlog} is 0 if there is none or it is unknown. */
-    void add(T element, int priority, long backlog) {
-        if (entriesInArrivalOrder.containsKey(element)) {
+    /** Appends {@code entry} unless it is already queued. {@code backlog} is 0 if there is none or it is unknown. */
+    void add(Entry<T> entry, int priority, long backlog) {
+        if (entry.queued) {
             return;
         }
-        Level<T> level = levels.computeIfAbsent(priority, Level::new);
-        Entry<T> entry = new Entry<>(element, level, backlog, addCount++);
-        entriesInArrivalOrder.put(element, entry);
-        level.elements.add(element);
+        entry.queued = true;
+        entry.priority = priority;
+        entry.backlog = backlog;
+        entry.sequence = addCount++;
+        Entry<T> newest = newestEntries.put(priority, entry);
+        if (newest != null) {
+            entry.previous = newest;
+            entry.next = newest.next;
+            entry.next.previous = entry;
+            newest.next = entry;
+        }
         if (backlog > 0) {
-            level.backlogs.add(entry);
+            backlogs.add(entry);
         }
     }
 
-    void remove(T element) {
-        Entry<T> entry = entriesInArrivalOrder.remove(element);
-        if (entry == null) {
+    void remove(Entry<T> entry) {
+        if (!entry.queued) {
             return;
         }
-        Level<T> level = entry.level();
-        level.elements.remove(element);
-        if (entry.backlog() > 0) {
-            level.backlogs.remove(entry);
+        entry.queued = false;
+        if (entry.backlog > 0) {
+            backlogs.remove(entry);
         }
-        if (level.elements.isEmpty()) {
-            levels.remove(level.priority);
+        if (entry.next.sequence == entry.sequence) {
+            newestEntries.remove(entry.priority);
+        } else if (entry.next.sequence < entry.sequence) {
+            newestEntries.put(entry.priority, entry.previous);
         }
+        entry.previous.next = entry.next;
+        entry.next.previous = entry.previous;
+        entry.previous = entry;
+        entry.next = entry;
     }
 
     /** Removes and returns the next element of a queue that is not empty. */
     T takeNext() {
         takeCount = (takeCount + 1) % AGING_PERIOD;
-        T element = selectNext();
-        remove(element);
-        return element;
+        Entry<T> entry = selectNext();
+        remove(entry);
+        return entry.element;
     }
 
     /** Accounts for the bytes that the element of the last {@link #takeNext} was served. */
@@ -87,15 +100,16 @@ final class FairQueue<T> {
         debtBytes = Math.max(0, debtBytes + (outOfTurn ? byteCount : -byteCount));
     }
 
-    private T selectNext() {
-        outOfTurn = false;
-        if (takeCount == 0) {
-            return entriesInArrivalOrder.keySet().iterator().next();
+    private Entry<T> selectNext() {
+        Entry<T> newest = newestEntries.lastEntry().getValue();
+        if (takeCount == 0 && newestEntries.size() > 1) {
+            outOfTurn = false;
+            return Collections.min(
+                            newestEntries.headMap(newest.priority).values(),
+                            Comparator.comparingLong(entry -> entry.next.sequence))
+                    .next;
         }
-        Level<T> level = levels.lastEntry().getValue();
-        outOfTurn = debtBytes == 0 && !level.backlogs.isEmpty();
-        return outOfTurn
-                ? level.backlogs.first().element()
-                : level.elements.iterator().next();
+        outOfTurn = debtBytes == 0 && !backlogs.isEmpty() && backlogs.last().priority == newest.priority;
+        return outOfTurn ? backlogs.last() : newest.next;
     }
 }

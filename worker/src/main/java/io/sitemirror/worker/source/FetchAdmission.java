@@ -46,13 +46,13 @@ final class FetchAdmission {
 
     /** Queues a paused stream; it is resumed when admitted. */
     void requestFetch(OutboundStream stream) {
-        waitingStreams.add(stream, stream.getPriority(), stream.getBacklogBytes());
+        waitingStreams.add(stream.admissionEntry, stream.getPriority(), stream.getBacklogBytes());
         scheduleAdmission();
     }
 
     /** Removes a stream that was paused or closed. */
     void removeStream(OutboundStream stream) {
-        waitingStreams.remove(stream);
+        waitingStreams.remove(stream.admissionEntry);
         fetchingStreams.remove(stream);
         endReservation(stream);
         scheduleAdmission();

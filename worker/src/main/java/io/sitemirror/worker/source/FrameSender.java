@@ -7,6 +7,7 @@ import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.source.SenderActivity.State;
 import it.unimi.dsi.fastutil.objects.Object2LongMaps;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.net.ProtocolException;
@@ -28,12 +29,8 @@ final class FrameSender {
     /** Each partly sent batch holds a decompressor, whose window can have several MiB outside the heap. */
     static final int MAX_OPEN_BATCH_COUNT = 8;
 
-    private enum State {
-        WAITING_FOR_RECORDS,
-        WAITING_FOR_LINK,
-        WAITING_FOR_CREDIT_OR_TURN,
-        ENCODING
-    }
+    /** Bounds the wake-ups of both workers when live records arrive from many brokers; see journal/fetch-strategy.md. */
+    private static final Duration MIN_LIVE_PAYLOAD_INTERVAL = Duration.ofMillis(6);
 
     private final Set<OutboundStream> streamsWithOpenBatch = new LinkedHashSet<>();
     private final FairQueue<OutboundStream> readyStreams = new FairQueue<>();
@@ -41,15 +38,16 @@ final class FrameSender {
     private final Scheduler scheduler;
     private final EncodingPipeline pipeline;
     private final Connection connection;
+    private final SenderActivity activity;
     private final Supplier<FeedEvent> heartbeatFactory;
     private final CompressionPolicy compression = new CompressionPolicy();
     private final BacklogEstimator backlog = new BacklogEstimator();
     private @Nullable Cancellable sendTimer;
     private boolean heartbeatDue;
-    private State state = State.WAITING_FOR_RECORDS;
+
     private CompressionPolicy.Plan payloadPlan = compression.planPayload(Object2LongMaps.emptyMap());
     private long blockedNanos;
-    private long stateStartNanos;
+    private long nextLivePayloadNanos;
 
     private int fullPayloadSize = MIN_FULL_PAYLOAD_SIZE;
     private long windowBytes;
@@ -59,7 +57,8 @@ final class FrameSender {
     FrameSender(SourceContext context, Connection connection, Supplier<FeedEvent> heartbeatFactory) {
         scheduler = context.scheduler();
         pipeline = new EncodingPipeline(context);
-        stateStartNanos = scheduler.getNanoTime();
+        nextLivePayloadNanos = scheduler.getNanoTime();
+        activity = new SenderActivity(connection.getPeerSite(), nextLivePayloadNanos);
         this.connection = connection;
         this.heartbeatFactory = heartbeatFactory;
     }
@@ -92,12 +91,12 @@ final class FrameSender {
     }
 
     void addReadyStream(OutboundStream stream) {
-        readyStreams.add(stream, stream.getPriority(), stream.getBacklogBytes());
+        readyStreams.add(stream.senderEntry, stream.getPriority(), stream.getBacklogBytes());
         scheduleSend();
     }
 
     void removeStream(OutboundStream stream) {
-        readyStreams.remove(stream);
+        readyStreams.remove(stream.senderEntry);
         streamsWithOpenBatch.remove(stream);
     }
 
@@ -108,8 +107,11 @@ final class FrameSender {
 
     void scheduleSend() {
         if (sendTimer == null && canStartJob()) {
+            long delayNanos = backlog.getUnwrittenBytes() >= MIN_FULL_PAYLOAD_SIZE
+                    ? 0
+                    : nextLivePayloadNanos - scheduler.getNanoTime();
             // A timer, unlike a task, lets the event loop poll its broker connections between two jobs.
-            sendTimer = scheduler.schedule(Duration.ZERO, this::startJob);
+            sendTimer = scheduler.schedule(Duration.ofNanos(Math.max(0, delayNanos)), this::startJob);
         }
     }
 
@@ -157,6 +159,7 @@ final class FrameSender {
             connection.send(frame);
         }
         backlog.addEncodedBytes(encodedSize);
+        activity.addSentBytes(result.size(), encodedSize);
         compression.addResult(plan, result.size(), encodedSize);
         if (!result.sampleSizes().isEmpty()) {
             compression.addSample(result.sampleSizes());
@@ -169,11 +172,11 @@ final class FrameSender {
         connection.reportBacklog(backlog.getEncodedBytes(unsentBytes));
         boolean writable = connection.isWritable();
         if (readyStreams.isEmpty() && unsentBytes == 0) {
-            enterState(State.WAITING_FOR_RECORDS);
+            enterState(backlog.getUnwrittenBytes() == 0 ? State.IDLE : State.WAITING_FOR_FETCH);
         } else if (!writable) {
             enterState(State.WAITING_FOR_LINK);
         } else {
-            enterState(pipeline.getPendingJobCount() > 0 ? State.ENCODING : State.WAITING_FOR_CREDIT_OR_TURN);
+            enterState(unsentBytes > 0 || canWriteBlock() ? State.ENCODING : State.WAITING_FOR_CREDIT);
         }
         if (writable) {
             scheduleSend();
@@ -181,10 +184,11 @@ final class FrameSender {
     }
 
     private void enterState(State nextState) {
-        long elapsedNanos = scheduler.getNanoTime() - stateStartNanos;
-        if (state == State.WAITING_FOR_RECORDS) {
+        State state = activity.getState();
+        long elapsedNanos = activity.enterState(nextState, scheduler.getNanoTime());
+        if (state == State.IDLE) {
             compression.addIdleTime(elapsedNanos);
-        } else if (state == State.ENCODING) {
+        } else if (state == State.ENCODING || state == State.WAITING_FOR_FETCH) {
             compression.addEncodingTime(elapsedNanos);
         } else if (state == State.WAITING_FOR_LINK) {
             compression.addBlockedTime(elapsedNanos);
@@ -195,8 +199,6 @@ final class FrameSender {
             }
         }
         blockedNanos = nextState == State.WAITING_FOR_LINK ? blockedNanos : 0;
-        stateStartNanos += elapsedNanos;
-        state = nextState;
     }
 
     private OutboundStream takeNextStream() {
@@ -204,12 +206,13 @@ final class FrameSender {
             return readyStreams.takeNext();
         }
         OutboundStream stream = streamsWithOpenBatch.iterator().next();
-        readyStreams.remove(stream);
+        readyStreams.remove(stream.senderEntry);
         return stream;
     }
 
     private void writePayload() {
         writer.beginPayload();
+        long previousCredit = sentCredit;
         Object2LongOpenHashMap<String> sizesByTopic = new Object2LongOpenHashMap<>();
         ByteBuf payload = writer.getPayload();
         while (canWriteBlock() && payload.readableBytes() < fullPayloadSize) {
@@ -229,6 +232,9 @@ final class FrameSender {
         int size = payload.readableBytes();
         fullPayloadSize = Math.max(
                 MIN_FULL_PAYLOAD_SIZE, Math.min(MAX_FULL_PAYLOAD_SIZE, Math.min(size, fullPayloadSize) * 3 / 2));
+        if (size < MIN_FULL_PAYLOAD_SIZE && sentCredit > previousCredit) {
+            nextLivePayloadNanos = scheduler.getNanoTime() + MIN_LIVE_PAYLOAD_INTERVAL.toNanos();
+        }
         if (heartbeatDue) {
             heartbeatDue = false;
             writer.writeEvent(heartbeatFactory.get());

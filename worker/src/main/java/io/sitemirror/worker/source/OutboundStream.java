@@ -51,6 +51,8 @@ final class OutboundStream implements LogListener {
         FETCHING
     }
 
+    final FairQueue.Entry<OutboundStream> admissionEntry = new FairQueue.Entry<>(this);
+    final FairQueue.Entry<OutboundStream> senderEntry = new FairQueue.Entry<>(this);
     private final SourceContext context;
     private final long id;
     private final TopicIdPartition partition;
