@@ -42,7 +42,7 @@ final class CommitApplier {
         }
         boolean rewind =
                 position.committedOffset == PositionState.NO_OFFSET || commit.offset() < position.committedOffset;
-        Generation generation = assignGeneration(position, rewind, conflict, timestampMs);
+        Generation generation = state.internGeneration(assignGeneration(position, rewind, conflict, timestampMs));
         if (rewind || commit.leaderEpoch() < 0) {
             // A reset has no leader epoch. One to a higher offset still rewinds a group whose position is clamped.
             state.setUnclamped(position, null);

@@ -90,7 +90,7 @@ final class ExportSession implements ConnectionHandler {
     void queueChanges(PositionShard shard, List<PositionState> changedPositions) {
         if (unsentPositions.containsKey(shard)) {
             updateForwardedSite(shard);
-            queuePositions(shard, changedPositions, targetShards);
+            queuePositions(shard, changedPositions.stream().filter(position -> isTargeted(position.group, targetShards)).toList());
         } else if (sourceShards.get(shard.id.index())) {
             unsentPositions.put(shard, new LinkedHashSet<>());
             queueSnapshot(shard, targetShards);
@@ -154,7 +154,7 @@ final class ExportSession implements ConnectionHandler {
     private void queueSnapshot(PositionShard shard, BitSet targets) {
         for (GroupState group : shard.state.groups.values()) {
             if (isTargeted(group, targets)) {
-                queuePositions(shard, group.positions.values(), targets);
+                queuePositions(shard, group.positions.values());
             }
         }
     }
@@ -163,12 +163,11 @@ final class ExportSession implements ConnectionHandler {
         return targets.get(ClampedPosition.getGroupPartition(group.name, targetShardCount));
     }
 
-    private void queuePositions(PositionShard shard, Collection<PositionState> positions, BitSet targets) {
+    private void queuePositions(PositionShard shard, Collection<PositionState> positions) {
         Set<PositionState> queue = Objects.requireNonNull(unsentPositions.get(shard));
         boolean relays = returnedSite != null || forwardedSites.containsKey(shard);
         for (PositionState position : positions) {
-            if (isTargeted(position.group, targets)
-                    && (relays || position.findCheckpoint(shard.state.getScope().site()) != null)) {
+            if (relays || position.findCheckpoint(shard.state.getScope().site()) != null) {
                 queue.add(position);
             }
         }

@@ -21,9 +21,6 @@ record Generation(String site, Map<String, Long> counters, int overrideCount, Ki
     /** The override count at which each of two sites has continued while knowing of the other. */
     static final int CONFLICT_OVERRIDE_COUNT = 2;
 
-    /** The positions of one commit get equal generations, which then share an instance. */
-    private static final AtomicReference<@Nullable Generation> LAST_CREATED = new AtomicReference<>();
-
     /** In order of precedence among concurrent generations. */
     enum Kind {
         COMMIT,
@@ -42,14 +39,8 @@ record Generation(String site, Map<String, Long> counters, int overrideCount, Ki
         known.forEach(
                 generation -> generation.counters.forEach((name, counter) -> counters.merge(name, counter, Math::max)));
         counters.put(site, Math.max(counters.getOrDefault(site, 0L) + 1, TimeUnit.MILLISECONDS.toSeconds(timeMs)));
-        Generation created = new Generation(site, Map.copyOf(counters), overrideCount, kind);
-        Generation previous = LAST_CREATED.get();
-        if (previous != null && previous.equals(created)) {
-            return previous;
-        }
-        LAST_CREATED.set(created);
-        return created;
-    }
+        return new Generation(site, Map.copyOf(counters), overrideCount, kind);
+}
 
     static Generation fromProto(CheckpointGeneration message) {
         Kind liveKind = message.getSeed() ? Kind.SEED : Kind.COMMIT;

@@ -37,6 +37,7 @@ final class ShardState {
     private final Scheduler clock;
     private final WaitingPositions waitingPositions;
     private MirrorScope scope;
+private @Nullable Generation lastGeneration;
 
     ShardState(MirrorScope scope, Scheduler clock, WaitingPositions waitingPositions) {
         this.waitingPositions = waitingPositions;
@@ -296,8 +297,14 @@ final class ShardState {
             position.unstoredGenerationCount++;
             generationsToStore.add(position);
         }
-        return Generation.createAfter(position.getGenerations(), scope.site(), 0, kind, clock.getCurrentTimeMillis());
-    }
+        return internGeneration(Generation.createAfter(position.getGenerations(), scope.site(), 0, kind, clock.getCurrentTimeMillis()));
+}
+
+/** The positions of one commit get equal generations, which then share an instance. */
+Generation internGeneration(Generation generation) {
+if (lastGeneration == null || !lastGeneration.equals(generation)) { lastGeneration = generation; }
+return lastGeneration;
+}
 
     /** Returns the task that exports the generations created so far, to be run once they are stored. */
     Runnable takeGenerationExportTask() {
