@@ -1,5 +1,6 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.checkpoint.model.Generation;
 import io.sitemirror.worker.runtime.Scheduler;
 
 /** Decides whether a group consumes at this site, which protects its offsets from translations. */

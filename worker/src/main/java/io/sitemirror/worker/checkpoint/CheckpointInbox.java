@@ -1,5 +1,6 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

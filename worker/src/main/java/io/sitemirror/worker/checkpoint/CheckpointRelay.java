@@ -1,5 +1,7 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.model.Generation;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,8 @@
 package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.worker.checkpoint.session.ShardContext;
+import io.sitemirror.worker.checkpoint.session.ShardId;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.kafka.BrokerTransactionClient;

@@ -1,5 +1,9 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.model.Generation;
+import io.sitemirror.worker.checkpoint.model.Selection;
+import io.sitemirror.worker.checkpoint.model.TranslationState;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import java.util.List;
 

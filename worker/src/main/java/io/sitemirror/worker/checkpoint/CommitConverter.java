@@ -1,6 +1,8 @@
 package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.model.Generation;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import java.util.Map;
 import java.util.stream.Collectors;

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.checkpoint.model.Generation;
 import io.sitemirror.worker.proto.StoredPositionBlock;
 
 /**

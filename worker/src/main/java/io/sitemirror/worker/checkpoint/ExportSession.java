@@ -5,6 +5,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.wire.CheckpointEncoder;
+import io.sitemirror.worker.checkpoint.wire.MessageCompression;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.proto.CheckpointRequest;
@@ -90,7 +93,11 @@ final class ExportSession implements ConnectionHandler {
     void queueChanges(PositionShard shard, List<PositionState> changedPositions) {
         if (unsentPositions.containsKey(shard)) {
             updateForwardedSite(shard);
-            queuePositions(shard, changedPositions.stream().filter(position -> isTargeted(position.group, targetShards)).toList());
+            queuePositions(
+                    shard,
+                    changedPositions.stream()
+                            .filter(position -> isTargeted(position.group, targetShards))
+                            .toList());
         } else if (sourceShards.get(shard.id.index())) {
             unsentPositions.put(shard, new LinkedHashSet<>());
             queueSnapshot(shard, targetShards);

@@ -2,6 +2,9 @@ package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.model.Generation;
+import io.sitemirror.worker.checkpoint.model.TranslationState;
 import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;

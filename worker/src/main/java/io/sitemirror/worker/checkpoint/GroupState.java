@@ -1,5 +1,6 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.checkpoint.model.Generation;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.group.Subscription;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;

@@ -1,6 +1,11 @@
 package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.worker.checkpoint.TranslationPlanner.Write;
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.model.TranslationState;
+import io.sitemirror.worker.checkpoint.session.ShardContext;
+import io.sitemirror.worker.checkpoint.session.ShardId;
+import io.sitemirror.worker.checkpoint.session.ShardSession;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;

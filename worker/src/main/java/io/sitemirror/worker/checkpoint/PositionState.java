@@ -1,6 +1,11 @@
 package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.model.CheckpointCell;
+import io.sitemirror.worker.checkpoint.model.Generation;
+import io.sitemirror.worker.checkpoint.model.Selection;
+import io.sitemirror.worker.checkpoint.model.TranslationState;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,8 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.checkpoint.query.GroupSelector;
+import io.sitemirror.worker.checkpoint.session.ShardContext;
+import io.sitemirror.worker.checkpoint.wire.MessageCompression;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.WorkerInfo;

@@ -2,6 +2,9 @@ package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.checkpoint.PositionQueue.Purpose;
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.model.Generation;
+import io.sitemirror.worker.checkpoint.model.TranslationState;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.kafka.group.Subscription;
@@ -37,7 +40,7 @@ final class ShardState {
     private final Scheduler clock;
     private final WaitingPositions waitingPositions;
     private MirrorScope scope;
-private @Nullable Generation lastGeneration;
+    private @Nullable Generation lastGeneration;
 
     ShardState(MirrorScope scope, Scheduler clock, WaitingPositions waitingPositions) {
         this.waitingPositions = waitingPositions;
@@ -297,14 +300,17 @@ private @Nullable Generation lastGeneration;
             position.unstoredGenerationCount++;
             generationsToStore.add(position);
         }
-        return internGeneration(Generation.createAfter(position.getGenerations(), scope.site(), 0, kind, clock.getCurrentTimeMillis()));
-}
+        return internGeneration(
+                Generation.createAfter(position.getGenerations(), scope.site(), 0, kind, clock.getCurrentTimeMillis()));
+    }
 
-/** The positions of one commit get equal generations, which then share an instance. */
-Generation internGeneration(Generation generation) {
-if (lastGeneration == null || !lastGeneration.equals(generation)) { lastGeneration = generation; }
-return lastGeneration;
-}
+    /** The positions of one commit get equal generations, which then share an instance. */
+    Generation internGeneration(Generation generation) {
+        if (lastGeneration == null || !lastGeneration.equals(generation)) {
+            lastGeneration = generation;
+        }
+        return lastGeneration;
+    }
 
     /** Returns the task that exports the generations created so far, to be run once they are stored. */
     Runnable takeGenerationExportTask() {

@@ -1,5 +1,8 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.checkpoint.model.Generation;
+import io.sitemirror.worker.checkpoint.model.Selection;
+import io.sitemirror.worker.checkpoint.model.TranslationState;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.util.HashMap;

@@ -1,5 +1,8 @@
 package io.sitemirror.worker.checkpoint;
 
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.session.ShardContext;
+import io.sitemirror.worker.checkpoint.session.ShardId;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.topic.InternalTopics;

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.worker.checkpoint.wire.CheckpointDecoder;
+import io.sitemirror.worker.checkpoint.wire.MessageCompression;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;

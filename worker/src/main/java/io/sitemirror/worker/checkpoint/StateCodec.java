@@ -3,6 +3,8 @@ package io.sitemirror.worker.checkpoint;
 import com.google.protobuf.MessageLite;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.model.Generation;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.kafka.group.Subscription;

@@ -1,6 +1,10 @@
 package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.model.Generation;
+import io.sitemirror.worker.checkpoint.model.Selection;
+import io.sitemirror.worker.checkpoint.model.TranslationState;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.runtime.Scheduler;

@@ -1,6 +1,8 @@
 package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.worker.checkpoint.TranslationPlanner.Write;
+import io.sitemirror.worker.checkpoint.session.CommitPipeline;
+import io.sitemirror.worker.checkpoint.session.ShardSession;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

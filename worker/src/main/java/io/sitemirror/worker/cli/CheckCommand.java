@@ -1,6 +1,6 @@
 package io.sitemirror.worker.cli;
 
-import io.sitemirror.worker.checkpoint.FailoverReport;
+import io.sitemirror.worker.checkpoint.query.FailoverReport;
 import io.sitemirror.worker.config.ConfigReader;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.NamePattern;

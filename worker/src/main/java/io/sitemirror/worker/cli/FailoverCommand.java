@@ -1,7 +1,7 @@
 package io.sitemirror.worker.cli;
 
-import io.sitemirror.worker.checkpoint.FailoverReport;
-import io.sitemirror.worker.checkpoint.PositionsClient;
+import io.sitemirror.worker.checkpoint.query.FailoverReport;
+import io.sitemirror.worker.checkpoint.query.PositionsClient;
 import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.sitemirror.worker.cli;
 
 import io.sitemirror.worker.budget.LinkBudgets;
 import io.sitemirror.worker.checkpoint.CheckpointService;
-import io.sitemirror.worker.checkpoint.PositionsClient;
+import io.sitemirror.worker.checkpoint.query.PositionsClient;
 import io.sitemirror.worker.config.ConfigReloader;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.GroupMembership;

@@ -1,6 +1,6 @@
 package io.sitemirror.worker.cli;
 
-import io.sitemirror.worker.checkpoint.PositionsClient;
+import io.sitemirror.worker.checkpoint.query.PositionsClient;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.InvalidConfigException;
 import io.sitemirror.worker.http.StatusService;

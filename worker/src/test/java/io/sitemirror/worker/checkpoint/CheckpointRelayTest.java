@@ -2,6 +2,7 @@ package io.sitemirror.worker.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.checkpoint.session.ShardId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

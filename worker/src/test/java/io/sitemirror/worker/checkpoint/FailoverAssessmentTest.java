@@ -2,7 +2,9 @@ package io.sitemirror.worker.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.checkpoint.FailoverReport.State;
+import io.sitemirror.worker.checkpoint.query.FailoverAssessment;
+import io.sitemirror.worker.checkpoint.query.FailoverReport;
+import io.sitemirror.worker.checkpoint.query.FailoverReport.State;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.time.Duration;
 import java.util.LinkedHashSet;

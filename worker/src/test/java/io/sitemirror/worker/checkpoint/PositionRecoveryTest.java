@@ -2,6 +2,7 @@ package io.sitemirror.worker.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.checkpoint.session.ShardId;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import java.nio.ByteBuffer;

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.worker.checkpoint.session.ShardId;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;

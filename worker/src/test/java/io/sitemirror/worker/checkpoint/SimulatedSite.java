@@ -2,6 +2,7 @@ package io.sitemirror.worker.checkpoint;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.checkpoint.session.ShardContext;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;

@@ -2,6 +2,7 @@ package io.sitemirror.worker.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.checkpoint.session.ShardId;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;

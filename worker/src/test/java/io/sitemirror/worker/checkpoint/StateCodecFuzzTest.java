@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.mutation.annotation.NotNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.sitemirror.worker.checkpoint.model.Generation;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.proto.StoredCheckpointKey;

@@ -1,6 +1,9 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.wire;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.model.CheckpointCell;
+import io.sitemirror.worker.checkpoint.model.Generation;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.CheckpointUpdate;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -10,7 +13,7 @@ import java.util.Map;
 import org.apache.kafka.common.Uuid;
 
 /** Encodes the checkpoints of one connection as {@link CheckpointUpdate}s; {@link CheckpointDecoder} is its inverse. */
-final class CheckpointEncoder {
+public final class CheckpointEncoder {
     private static final int MAX_ROWS_PER_UPDATE = 30_000;
     private static final int MAX_TEXT_LENGTH_PER_UPDATE = 512 << 10;
 
@@ -37,15 +40,15 @@ final class CheckpointEncoder {
     private int positionCount;
 
     /** Returns the number of table entries, which only grows. */
-    int getTableSize() {
+    public int getTableSize() {
         return positionCount + topics.size() + generations.size();
     }
 
-    boolean isFull() {
+    public boolean isFull() {
         return update.getOffsetDeltasCount() >= MAX_ROWS_PER_UPDATE || textLength >= MAX_TEXT_LENGTH_PER_UPDATE;
     }
 
-    void addCheckpoint(String group, OriginPartition partition, Checkpoint checkpoint) {
+    public void addCheckpoint(String group, OriginPartition partition, Checkpoint checkpoint) {
         SentGroup sentGroup = findOrAddGroup(group);
         int topicIndex = findOrAddTopic(new TopicKey(
                 partition.site(), partition.topic(), checkpoint.position().topicId()));
@@ -64,7 +67,7 @@ final class CheckpointEncoder {
     }
 
     /** Returns the rows that were added since the last call. */
-    CheckpointUpdate.Builder finishUpdate() {
+    public CheckpointUpdate.Builder finishUpdate() {
         CheckpointUpdate.Builder finished = update;
         update = CheckpointUpdate.newBuilder();
         columns = new DeltaColumns();

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.session;
 
 import io.sitemirror.worker.kafka.TransactionClient;
 import io.sitemirror.worker.kafka.fetch.LogReader;
@@ -8,7 +8,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 
 /** The clock and the I/O that all shards of a worker share. Only {@code commitScheduler} may use {@code commitWriter}; all else belongs to {@code scheduler}. */
-record ShardContext(
+public record ShardContext(
         Scheduler scheduler,
         LogReader logs,
         TransactionClient transactions,

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.session;
 
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
@@ -14,7 +14,7 @@ import org.apache.kafka.common.TopicPartition;
  * Sends the {@code TxnOffsetCommit} requests of one transaction. It runs on the commit thread, so that its round trips
  * do not wait for the shards' work, and it shares no mutable state with them.
  */
-final class CommitPipeline {
+public final class CommitPipeline {
     /** Requests that a slow broker has not taken by then move to the next transaction, so that this one does not time out. */
     private static final long SEND_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -23,7 +23,7 @@ final class CommitPipeline {
 
     private static final int MAX_PENDING_REQUESTS = 32;
 
-    record Request(String group, Map<TopicPartition, OffsetAndMetadata> offsets) {}
+    public record Request(String group, Map<TopicPartition, OffsetAndMetadata> offsets) {}
 
     /** Sends one request and passes on its rejected partitions. After a failure it does not call back. */
     interface Sender {

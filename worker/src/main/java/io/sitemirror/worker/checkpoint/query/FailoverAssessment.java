@@ -1,5 +1,6 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.query;
 
+import io.sitemirror.worker.checkpoint.model.TranslationState;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param elapsedMs the time from the start of the command to the start of the query
  * @param answeredSites the sites that answered an earlier query of the command
  */
-record FailoverAssessment(
+public record FailoverAssessment(
         PositionsResponse response,
         String target,
         @Nullable String source,
@@ -28,7 +29,7 @@ record FailoverAssessment(
     /** A source whose checkpoints are younger than this may only be replacing a worker. */
     private static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
 
-    FailoverReport createReport() {
+    public FailoverReport createReport() {
         List<String> unreachableSites = response.getSitesList().stream()
                 .filter(site -> isSource(site) && !isReachable(site))
                 .sorted()

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.model;
 
 import io.sitemirror.client.OriginPosition;
 import java.util.Objects;
@@ -8,25 +8,25 @@ import org.apache.kafka.common.Uuid;
  * Holds a checkpoint by value. An advance then stores no reference to a new object in an old one, which the garbage
  * collector would have to track and copy; see journal/position-speed.md.
  */
-class CheckpointCell {
+public class CheckpointCell {
     private Generation generation;
     private Uuid topicId;
     private String metadata;
     private int leaderEpoch;
     private long offset;
 
-    CheckpointCell(Checkpoint checkpoint) {
+    public CheckpointCell(Checkpoint checkpoint) {
         generation = checkpoint.generation();
         topicId = checkpoint.position().topicId();
         metadata = checkpoint.metadata();
         setCheckpoint(checkpoint);
     }
 
-    final Checkpoint getCheckpoint() {
+    public final Checkpoint getCheckpoint() {
         return new Checkpoint(generation, new OriginPosition(topicId, leaderEpoch, offset), metadata);
     }
 
-    final void setCheckpoint(Checkpoint checkpoint) {
+    public final void setCheckpoint(Checkpoint checkpoint) {
         if (!equalsExceptOffset(checkpoint)) {
             generation = checkpoint.generation();
             topicId = checkpoint.position().topicId();
@@ -36,19 +36,19 @@ class CheckpointCell {
         offset = checkpoint.position().offset();
     }
 
-    final Generation getGeneration() {
+    public final Generation getGeneration() {
         return generation;
     }
 
-    final long getOffset() {
+    public final long getOffset() {
         return offset;
     }
 
-    final void setOffset(long newOffset) {
+    public final void setOffset(long newOffset) {
         offset = newOffset;
     }
 
-    final boolean equalsExceptOffset(Checkpoint checkpoint) {
+    public final boolean equalsExceptOffset(Checkpoint checkpoint) {
         return Objects.equals(generation, checkpoint.generation())
                 && Objects.equals(topicId, checkpoint.position().topicId())
                 && metadata.equals(checkpoint.metadata())

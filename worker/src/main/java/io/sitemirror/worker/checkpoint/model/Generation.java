@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.model;
 
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import java.util.Collections;
@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The causal version of one site's checkpoint. Within a generation the position only advances.
@@ -17,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param overrideCount how many generations in a row were started by a site that knew of another site's position and
  *     continued from its own instead
  */
-record Generation(String site, Map<String, Long> counters, int overrideCount, Kind kind) {
+public record Generation(String site, Map<String, Long> counters, int overrideCount, Kind kind) {
     /** The override count at which each of two sites has continued while knowing of the other. */
-    static final int CONFLICT_OVERRIDE_COUNT = 2;
+    public static final int CONFLICT_OVERRIDE_COUNT = 2;
 
     /** In order of precedence among concurrent generations. */
-    enum Kind {
+    public enum Kind {
         COMMIT,
         /** The start of a subscribed partition that has no commit. */
         SEED,
@@ -34,15 +32,16 @@ record Generation(String site, Map<String, Long> counters, int overrideCount, Ki
      * Returns a generation that supersedes all of {@code known}. Its counter is at least the time in seconds, so that a
      * site that lost its state reuses none. Counters of different sites are never compared, so skew is harmless.
      */
-    static Generation createAfter(List<Generation> known, String site, int overrideCount, Kind kind, long timeMs) {
+    public static Generation createAfter(
+            List<Generation> known, String site, int overrideCount, Kind kind, long timeMs) {
         Map<String, Long> counters = new HashMap<>();
         known.forEach(
                 generation -> generation.counters.forEach((name, counter) -> counters.merge(name, counter, Math::max)));
         counters.put(site, Math.max(counters.getOrDefault(site, 0L) + 1, TimeUnit.MILLISECONDS.toSeconds(timeMs)));
         return new Generation(site, Map.copyOf(counters), overrideCount, kind);
-}
+    }
 
-    static Generation fromProto(CheckpointGeneration message) {
+    public static Generation fromProto(CheckpointGeneration message) {
         Kind liveKind = message.getSeed() ? Kind.SEED : Kind.COMMIT;
         Map<String, Long> counters = new HashMap<>();
         message.getCountersMap().forEach((name, counter) -> counters.put(name.intern(), counter));
@@ -53,7 +52,7 @@ record Generation(String site, Map<String, Long> counters, int overrideCount, Ki
                 message.getRetired() ? Kind.RETIRED : liveKind);
     }
 
-    CheckpointGeneration toProto() {
+    public CheckpointGeneration toProto() {
         return CheckpointGeneration.newBuilder()
                 .setSite(site)
                 .putAllCounters(new TreeMap<>(counters))
@@ -63,21 +62,21 @@ record Generation(String site, Map<String, Long> counters, int overrideCount, Ki
                 .build();
     }
 
-    boolean supersedes(Generation other) {
+    public boolean supersedes(Generation other) {
         return includes(other) && !other.includes(this);
     }
 
     /** Returns whether both descend from a generation of one site, as those of one moving group do. */
-    boolean sharesAncestor(Generation other) {
+    public boolean sharesAncestor(Generation other) {
         return !Collections.disjoint(counters.keySet(), other.counters.keySet());
     }
 
-    Generation toRetired() {
+    public Generation toRetired() {
         return new Generation(site, counters, overrideCount, Kind.RETIRED);
     }
 
     /** Returns whether {@code known} has, for each site, the generation that this one knew or a later one. */
-    boolean hasAllAncestorsIn(List<Generation> known) {
+    public boolean hasAllAncestorsIn(List<Generation> known) {
         return counters.entrySet().stream()
                 .allMatch(counter -> known.stream()
                         .anyMatch(other -> other.site.equals(counter.getKey())

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.query;
 
 import io.sitemirror.worker.config.NamePattern;
 import java.util.function.Predicate;
@@ -8,14 +8,14 @@ import java.util.regex.PatternSyntaxException;
  * Matches the group names of one request with bounded backtracking, because it runs on the thread that mirrors positions.
  * A pattern that exceeds the bound causes a {@link PatternSyntaxException}.
  */
-final class GroupSelector implements Predicate<String> {
+public final class GroupSelector implements Predicate<String> {
     private static final long INITIAL_READ_COUNT = 10_000_000;
     private static final long READS_PER_CHARACTER = 100;
 
     private final NamePattern pattern;
     private long remainingReadCount = INITIAL_READ_COUNT;
 
-    GroupSelector(String expression) {
+    public GroupSelector(String expression) {
         pattern = new NamePattern(expression);
     }
 

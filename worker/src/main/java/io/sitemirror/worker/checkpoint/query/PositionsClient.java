@@ -1,5 +1,7 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.query;
 
+import io.sitemirror.worker.checkpoint.model.TranslationState;
+import io.sitemirror.worker.checkpoint.wire.MessageCompression;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.link.Requests;

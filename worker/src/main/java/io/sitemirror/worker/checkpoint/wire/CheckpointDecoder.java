@@ -1,7 +1,10 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.wire;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.checkpoint.model.Checkpoint;
+import io.sitemirror.worker.checkpoint.model.CheckpointCell;
+import io.sitemirror.worker.checkpoint.model.Generation;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.CheckpointGeneration;
@@ -14,13 +17,13 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
 /** Decodes and validates the {@link CheckpointUpdate}s of one connection. */
-final class CheckpointDecoder {
+public final class CheckpointDecoder {
     private static final int MAX_TABLE_SIZE = 10_000_000;
     private static final int MAX_TOPIC_NAME_LENGTH = 249;
     private static final int MAX_SITE_COUNT = 256;
 
     /** A checkpoint of {@code group} for a partition under its local name. */
-    record Row(String group, TopicPartition partition, Checkpoint checkpoint) {}
+    public record Row(String group, TopicPartition partition, Checkpoint checkpoint) {}
 
     private record Topic(String localName, Uuid id) {}
 
@@ -42,7 +45,7 @@ final class CheckpointDecoder {
     private final String localSite;
     private final String peerSite;
 
-    CheckpointDecoder(String localSite, String peerSite) {
+    public CheckpointDecoder(String localSite, String peerSite) {
         this.localSite = localSite;
         this.peerSite = peerSite;
     }
@@ -52,7 +55,7 @@ final class CheckpointDecoder {
      *
      * @throws IOException if the update is malformed, after which this decoder must not be used
      */
-    List<Row> decodeUpdate(CheckpointUpdate update) throws IOException {
+    public List<Row> decodeUpdate(CheckpointUpdate update) throws IOException {
         extendTables(update);
         try {
             return decodeRows(update);

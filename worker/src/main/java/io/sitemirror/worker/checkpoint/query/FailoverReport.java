@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.query;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;

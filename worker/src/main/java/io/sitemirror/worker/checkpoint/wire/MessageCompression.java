@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.wire;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
@@ -6,17 +6,17 @@ import com.google.protobuf.MessageLite;
 import java.io.IOException;
 
 /** Compresses each message as one zstd frame. */
-final class MessageCompression {
-    static final int MAX_DECOMPRESSED_SIZE = 32 << 20;
+public final class MessageCompression {
+    public static final int MAX_DECOMPRESSED_SIZE = 32 << 20;
     private static final int LEVEL = 1;
 
     private MessageCompression() {}
 
-    static byte[] compress(MessageLite message) {
+    public static byte[] compress(MessageLite message) {
         return Zstd.compress(message.toByteArray(), LEVEL);
     }
 
-    static byte[] decompress(byte[] frame) throws IOException {
+    public static byte[] decompress(byte[] frame) throws IOException {
         try {
             long size = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
             if (size < 0 || size > MAX_DECOMPRESSED_SIZE) {

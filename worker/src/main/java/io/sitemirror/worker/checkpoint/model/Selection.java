@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.model;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param winners generations of one kind. A site takes the lowest unless {@link #keepsOwnCommit}
  * @param independent whether several sites consume the partition independently, even if an owner is configured
  */
-record Selection(List<Generation> winners, boolean independent) {
+public record Selection(List<Generation> winners, boolean independent) {
     /**
      * Selects among at most one generation per site.
      *
      * @param owner the site that the configuration prefers in a conflict
      */
-    static Selection of(List<Generation> generations, @Nullable String owner) {
+    public static Selection of(List<Generation> generations, @Nullable String owner) {
         if (generations.size() <= 1) {
             return new Selection(generations, false);
         }
@@ -50,7 +50,7 @@ record Selection(List<Generation> winners, boolean independent) {
      * @param imported whether the replaced offset was a translation
      * @param rewind whether the replaced offset was higher or absent
      */
-    static Generation assignGeneration(
+    public static Generation assignGeneration(
             List<Generation> generations,
             String site,
             @Nullable String owner,
@@ -92,16 +92,16 @@ record Selection(List<Generation> winners, boolean independent) {
                 timeMs);
     }
 
-    boolean isConflict() {
+    public boolean isConflict() {
         return independent && winners.size() > 1;
     }
 
     /** Returns the winners' kind, which is {@code RETIRED} if there are none. */
-    Generation.Kind getKind() {
+    public Generation.Kind getKind() {
         return winners.isEmpty() ? Generation.Kind.RETIRED : winners.get(0).kind();
     }
 
-    boolean includesSite(String site) {
+    public boolean includesSite(String site) {
         for (Generation winner : winners) {
             if (winner.site().equals(site)) {
                 return true;
@@ -114,7 +114,7 @@ record Selection(List<Generation> winners, boolean independent) {
      * Returns whether the commit of {@code site} stays although another winner may be lower. A concurrent generation of
      * the same moving group may contain a rewind; that of an independent consumer is irrelevant to this site.
      */
-    boolean keepsOwnCommit(String site) {
+    public boolean keepsOwnCommit(String site) {
         for (Generation own : winners) {
             if (own.site().equals(site)) {
                 return independent

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.session;
 
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
@@ -7,28 +7,28 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /** A partition of {@code __consumer_offsets}, which has {@code count} partitions, and the Kafka resources of its owner. */
-record ShardId(int index, int count) {
-    static final String STATE_TOPIC = InternalTopics.PREFIX + "checkpoints";
+public record ShardId(int index, int count) {
+    public static final String STATE_TOPIC = InternalTopics.PREFIX + "checkpoints";
     private static final String NAME_PREFIX = InternalTopics.PREFIX + "positions.";
 
-    String getTransactionalId() {
+    public String getTransactionalId() {
         return NAME_PREFIX + index;
     }
 
-    TopicPartition getOffsetsPartition() {
+    public TopicPartition getOffsetsPartition() {
         return new TopicPartition(GroupRecord.TOPIC, index);
     }
 
-    TopicPartition getStatePartition() {
+    public TopicPartition getStatePartition() {
         return new TopicPartition(STATE_TOPIC, index);
     }
 
-    TopicPartition getClampedPartition() {
+    public TopicPartition getClampedPartition() {
         return new TopicPartition(ClampedPosition.TOPIC, index);
     }
 
     /** Returns a group ID in this shard that the workers' prefix ACL covers. The group is never created. */
-    String findRoutingGroup() {
+    public String findRoutingGroup() {
         return IntStream.iterate(0, suffix -> suffix + 1)
                 .mapToObj(suffix -> NAME_PREFIX + suffix)
                 .filter(group -> ClampedPosition.getGroupPartition(group, count) == index)

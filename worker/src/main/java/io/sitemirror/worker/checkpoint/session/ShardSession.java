@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.session;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The I/O of one producer epoch of a shard. The first failure ends the session, and no callback runs after the end: the
  * owner discards its memory and starts again from the stored state, so recovery and takeover are the same path.
  */
-final class ShardSession {
+public final class ShardSession {
     private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(15);
     private static final int MAX_BATCH_SIZE = 512 << 10;
 
@@ -42,7 +42,7 @@ final class ShardSession {
     private long stateEndOffset;
     private volatile boolean closed;
 
-    ShardSession(ShardContext context, ShardId shard, Consumer<KafkaException> onFailure) {
+    public ShardSession(ShardContext context, ShardId shard, Consumer<KafkaException> onFailure) {
         this.context = context;
         this.shard = shard;
         this.onFailure = onFailure;
@@ -50,7 +50,7 @@ final class ShardSession {
     }
 
     /** Fences earlier owners, and commits an empty transaction whose markers delimit what they wrote. */
-    void fenceShard(Runnable onSuccess) {
+    public void fenceShard(Runnable onSuccess) {
         context.transactions()
                 .initProducer(
                         shard.getTransactionalId(),
@@ -64,22 +64,22 @@ final class ShardSession {
                         this::fail);
     }
 
-    ProducerIdentity getProducer() {
+    public ProducerIdentity getProducer() {
         return Objects.requireNonNull(producer);
     }
 
-    boolean isOwnMarker(LogBatch batch) {
+    public boolean isOwnMarker(LogBatch batch) {
         return batch.isMarker()
                 && batch.producerId() == getProducer().producerId()
                 && batch.producerEpoch() == getProducer().epoch();
     }
 
-    void beginTransaction(Runnable onSuccess) {
+    public void beginTransaction(Runnable onSuccess) {
         context.transactions().addOffsets(getProducer(), routingGroup, guardTask(onSuccess), this::fail);
     }
 
     /** Runs a {@link CommitPipeline} on the commit thread. */
-    void commitOffsets(
+    public void commitOffsets(
             List<CommitPipeline.Request> requests, Consumer<List<Map<TopicPartition, KafkaException>>> onResults) {
         ProducerIdentity identity = getProducer();
         Consumer<KafkaException> onRequestFailure =
@@ -104,7 +104,7 @@ final class ShardSession {
     }
 
     /** Appends to the shard's two topics in the open transaction. */
-    void storeRecords(List<KeyValue> stateRecords, List<KeyValue> clampedRecords, Runnable onSuccess) {
+    public void storeRecords(List<KeyValue> stateRecords, List<KeyValue> clampedRecords, Runnable onSuccess) {
         addPartitions(
                 clampedRecords.isEmpty()
                         ? List.of(shard.getStatePartition())
@@ -115,15 +115,16 @@ final class ShardSession {
                         () -> appendRecords(shard.getClampedPartition(), clampedRecords, onSuccess)));
     }
 
-    void endTransaction(boolean commit, Runnable onSuccess) {
+    public void endTransaction(boolean commit, Runnable onSuccess) {
         context.transactions().endTransactionOnce(getProducer(), commit, guardTask(onSuccess), this::fail);
     }
 
-    void findOffsetsEpochEnd(int leaderEpoch, Consumer<LogPosition> onResult) {
+    public void findOffsetsEpochEnd(int leaderEpoch, Consumer<LogPosition> onResult) {
         reads.add(context.logs().findEpochEnd(shard.getOffsetsPartition(), leaderEpoch, onResult, this::fail));
     }
 
-    LogCursor openCursor(TopicPartition partition, long offset, IsolationLevel isolation, Consumer<LogChunk> onChunk) {
+    public LogCursor openCursor(
+            TopicPartition partition, long offset, IsolationLevel isolation, Consumer<LogChunk> onChunk) {
         LogCursor cursor = context.logs()
                 .openCursor(
                         new TopicIdPartition(Uuid.ZERO_UUID, partition),
@@ -156,27 +157,27 @@ final class ShardSession {
     }
 
     /** Sets the offset up to which the state partition was loaded. */
-    void setStateEndOffset(long offset) {
+    public void setStateEndOffset(long offset) {
         stateEndOffset = offset;
     }
 
     /** Returns when a write last succeeded. */
-    long getResponseNanos() {
+    public long getResponseNanos() {
         return responseNanos;
     }
 
-    boolean isClosed() {
+    public boolean isClosed() {
         return closed;
     }
 
-    void fail(KafkaException failure) {
+    public void fail(KafkaException failure) {
         if (!closed) {
             close();
             onFailure.accept(failure);
         }
     }
 
-    void close() {
+    public void close() {
         closed = true;
         reads.forEach(Cancellable::cancel);
     }

@@ -1,5 +1,6 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.query;
 
+import io.sitemirror.worker.checkpoint.model.TranslationState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.wire;
 
 /** The previous value of each delta-encoded column of one {@code CheckpointUpdate}. */
 final class DeltaColumns {

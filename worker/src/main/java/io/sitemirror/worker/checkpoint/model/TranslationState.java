@@ -1,4 +1,4 @@
-package io.sitemirror.worker.checkpoint;
+package io.sitemirror.worker.checkpoint.model;
 
 /** How a group's committed offset at a site relates to its current checkpoint. */
 public enum TranslationState {
