@@ -23,6 +23,25 @@ A mismatch is reported only if the broker accepts the position, because the brok
 topic too. That divergence can name a reused epoch, so every divergence now searches the copy for the last common record,
 and the next subscription validates it. Comparing records in every search would repeat those that compaction has removed.
 
+## When the last record decides nothing
+
+The first version fell back to the epochs, and skipped new records without a report, in four cases: the origin had compacted the
+record away; the copy had lost it before a takeover; the snapshot followed the record and preceded an aborted transaction; or a marker
+had moved the position to a later epoch before a takeover. `RestoredOriginTest` runs the production source, feed and sink through each.
+
+| Option | Verdict |
+|---|---|
+| Treat a missing record as a divergence | Not built. Every outage of a compacted topic with a hot key would repeat records. |
+| Require a later record with the same key | Not built. The new history usually has that key too. |
+| Compare the origin's timestamps with the last copied one | Not built. Producers set them, in any order. |
+| Send the fingerprints of the last N records | Not built. One hot key defeats every N. |
+| The origin names its last record before the position, and the target looks it up | Chosen |
+
+The origin scans backward in ranges that grow eightfold, and only in those cases; the link carries one fingerprint. The lookup is
+the existing search of the copy. Its answer is exact for a value, because Kafka compacts a key's records in offset order: if a later
+record had removed the value from the copy, the origin would have that later record, or neither. A tombstone or a record below the
+copy's log start can be gone for an ordinary reason. Copying again would then break P2 without any restore, so the range is reported instead.
+
 ## Wrong guesses
 
 The first version validated the common record only if it had the reported epoch. Real brokers showed a missed record when

@@ -13,6 +13,9 @@ public interface FeedListener {
         return null;
     }
 
+    /** The origin could not validate {@link #getLastRecord}. The stream continues at its position. */
+    default void onOtherLastRecord(OtherLastRecord record) {}
+
     void onBlock(RecordBlock block);
 
     /** Retention deleted the offsets from {@code firstLostOffset} up to {@code nextPosition}, where the stream continues. */

@@ -183,6 +183,12 @@ final class InboundStream implements FeedSubscription {
                 && event.hasDiverged()
                 && event.getDiverged().getOffset() <= previous.offset()) {
             listener.onDivergence(previous.offset(), moveToPosition(event.getDiverged()));
+        } else if (previous != null && event.hasOtherLastRecord()) {
+            OtherLastRecord record = OtherLastRecord.fromProto(topicId, event.getOtherLastRecord());
+            PayloadReader.checkRange("last record offset", record.getOffset(), previous.offset() - 1);
+            PayloadReader.checkRange("first unverified offset", record.firstUnverifiedOffset(), record.getOffset());
+            PayloadReader.checkLeaderEpoch(record.fingerprint().coordinates().leaderEpoch());
+            listener.onOtherLastRecord(record);
         } else {
             throw new ProtocolException(
                     "Event " + event.getKindCase() + " is invalid for " + partition + " at " + previous);

@@ -34,9 +34,25 @@ public record RecordFingerprint(OriginHeader coordinates, long timestamp, int ch
                 message.getChecksum());
     }
 
-    /** Returns whether the record has the leader epoch of {@code position} and a lower offset, and so its history. */
-    public boolean isInHistoryOf(OriginPosition position) {
-        return coordinates.leaderEpoch() == position.leaderEpoch() && coordinates.isBefore(position);
+    /**
+     * Returns the fingerprint by which a copy that ends with this record validates {@code position}. Unless the record has
+     * the position's leader epoch and a lower offset, the origin may have lost it, and the result {@link #isUnknown}.
+     */
+    public @Nullable RecordFingerprint toLastRecordBefore(OriginPosition position) {
+        if (coordinates.leaderEpoch() == position.leaderEpoch() && coordinates.isBefore(position)) {
+            return this;
+        }
+        return position.offset() > 0 && coordinates.topicId().equals(position.topicId())
+                ? new RecordFingerprint(
+                        new OriginHeader(position.topicId(), OriginPosition.UNKNOWN_EPOCH, position.offset() - 1),
+                        -1,
+                        0)
+                : null;
+    }
+
+    /** Returns whether this identifies no record, and asks the origin for an {@link OtherLastRecord}. */
+    public boolean isUnknown() {
+        return coordinates.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH;
     }
 
     FeedRequest.LastRecord toProto() {

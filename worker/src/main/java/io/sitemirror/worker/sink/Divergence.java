@@ -2,14 +2,24 @@ package io.sitemirror.worker.sink;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.OtherLastRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An origin's report that its log does not contain the entry before {@code previous}.
  *
  * @param reported the origin's highest earlier epoch and its end offset, at most that of {@code previous}. The epoch is
  *     unknown if the origin's epochs have decreased.
+ * @param otherLastRecord if present, the histories differ only if this record was never copied
  */
-record Divergence(OriginPosition previous, OriginPosition reported) {
+record Divergence(
+        OriginPosition previous,
+        OriginPosition reported,
+        @Nullable OtherLastRecord otherLastRecord) {
+    Divergence(OriginPosition previous, OriginPosition reported) {
+        this(previous, reported, null);
+    }
+
     /** Returns whether the report leaves {@code record} in the origin's log. An offset at its maximum ends no epoch. */
     boolean isBeforeReportedEnd(OriginHeader record) {
         return record.leaderEpoch() == reported.leaderEpoch()

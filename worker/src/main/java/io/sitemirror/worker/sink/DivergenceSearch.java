@@ -46,6 +46,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
     private @Nullable RecordFingerprint lastCommonRecord;
     private boolean endsWithinReportedEpoch;
     private long firstLostOffset;
+    private boolean reachedDeletedRecords;
     private Runnable comparingSearch = () -> {};
     private Cancellable operation = () -> {};
 
@@ -73,6 +74,11 @@ final class DivergenceSearch implements LogListener, Cancellable {
         commonEnd = new OriginPosition(
                 commonEnd.topicId(), OriginPosition.UNKNOWN_EPOCH, Math.min(streamStartOffset, commonEnd.offset()));
         continueSearch();
+    }
+
+    /** Returns whether the search went back to offsets that the copy's retention has deleted. */
+    boolean hasReachedDeletedRecords() {
+        return reachedDeletedRecords;
     }
 
     @Override
@@ -105,6 +111,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
     @Override
     public void onRecordsDeleted(long firstDeletedOffset, long logStartOffset) {
         // The cursor continues at the first retained record.
+        reachedDeletedRecords = true;
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.sitemirror.worker.feed.FeedListener;
 import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
@@ -79,9 +80,7 @@ final class OriginComparison implements FeedListener, Cancellable {
     }
 
     private boolean equalsCopy(OriginRecord record) {
-        return record.offset() == header.offset()
-                && record.leaderEpoch() == header.leaderEpoch()
-                && Math.max(record.timestamp(), -1) == copied.timestamp()
+        return RecordFingerprint.of(header.topicId(), record).equals(RecordFingerprint.of(header, copied))
                 && Objects.equals(record.key(), copied.key())
                 && Objects.equals(record.value(), copied.value());
     }

@@ -22,6 +22,7 @@ final class PartitionProblems {
     static final String BLOCKED = "partition_blocked";
     static final String RECORDS_LOST = "records_lost";
     static final String ORIGIN_DIVERGED = "origin_diverged";
+    static final String ORIGIN_UNVERIFIED = "origin_unverified";
     static final String ORIGIN_RECREATED = "origin_recreated";
     static final String COPY_TRUNCATED = "copy_truncated";
     static final String DUPLICATE_RECORDS = "duplicate_records";
@@ -116,6 +117,14 @@ final class PartitionProblems {
                 "The origin lost offsets %d to %d. The copy keeps them, followed by the records that reuse those offsets."
                         .formatted(firstOffset, endOffset - 1),
                 "Run `sitemirror check` at the origin site and correct its durability settings.");
+    }
+
+    void reportUnverifiedOffsets(long firstOffset, long endOffset) {
+        reportIncident(
+                ORIGIN_UNVERIFIED,
+                "Retention or compaction has removed the records that could show whether origin offsets %d to %d were copied."
+                        .formatted(firstOffset, endOffset - 1),
+                "If the origin was restored from a snapshot, delete the copy so that it is rebuilt. Otherwise no record is missing.");
     }
 
     void reportOriginRecreated(OriginPosition previous, OriginPosition start) {

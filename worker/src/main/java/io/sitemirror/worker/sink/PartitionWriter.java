@@ -41,7 +41,7 @@ final class PartitionWriter implements FencedLog.Listener {
         SCHEDULED,
         /** Waiting for the {@link FencedLog}. */
         BUSY,
-        /** Waiting for the {@link DivergenceSearch}. */
+        /** Waiting for the {@link DivergenceResolver}. */
         SEARCHING,
         /** Waiting until a backoff has elapsed and the partition is writable. */
         BACKING_OFF
@@ -310,24 +310,17 @@ final class PartitionWriter implements FencedLog.Listener {
 
     private void searchCommonHistory(Divergence divergence) {
         state = State.SEARCHING;
-        DivergenceSearch search = new DivergenceSearch(
+        DivergenceResolver resolver = new DivergenceResolver(
                 new FenceScope(context, requireNonNull(generation), appender, problems::setError),
-                queue.getOrigin(),
-                divergence,
-                result -> {
-                    state = State.IDLE;
-                    queue.resolveDivergence(
-                            result.resumePosition(),
-                            result.lastCommonRecord(),
-                            result.firstLostOffset(),
-                            divergence.previous().offset());
-                });
-        operation = search;
-        search.start(
-                getAdoptedEndOffset(),
-                copyEndOffset,
-                getSession().recorder().getStreamStartOffset(),
-                getSession().recorder().getSegmentStartOffsets());
+                queue,
+                new DivergenceResolver.Copy(
+                        getAdoptedEndOffset(),
+                        copyEndOffset,
+                        settings.topic().origin().isCompacted(),
+                        getSession().recorder()),
+                () -> state = State.IDLE);
+        operation = resolver;
+        resolver.start(divergence);
     }
 
     private void continueIfIdle() {

@@ -7,6 +7,7 @@ import io.sitemirror.worker.feed.FeedListener;
 import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
@@ -113,6 +114,26 @@ final class RecordQueue implements FeedListener {
         }
     }
 
+    @Override
+    public void onOtherLastRecord(OtherLastRecord record) {
+        unresolvedDivergence = new Divergence(
+                Objects.requireNonNull(receivedPosition),
+                record.fingerprint().coordinates().getNextPosition(),
+                record);
+        unsubscribe();
+        onEntry.run();
+    }
+
+    /** Continues at the same position, which later subscriptions validate by {@code record}. The queue is empty. */
+    void acceptLastRecord(OtherLastRecord record, boolean verified) {
+        if (!verified) {
+            problems.reportUnverifiedOffsets(record.firstUnverifiedOffset(), record.getOffset() + 1);
+        }
+        unresolvedDivergence = null;
+        lastCopiedRecord = record.fingerprint();
+        onEntry.run();
+    }
+
     /** Continues at {@code resumePosition}, and reports the origin's loss of the given offsets. */
     void resolveDivergence(
             OriginPosition resumePosition,
@@ -181,8 +202,7 @@ final class RecordQueue implements FeedListener {
         }
         clear();
         position = resumePosition;
-        lastCopiedRecord =
-                position != null && lastRecord != null && lastRecord.isInHistoryOf(position) ? lastRecord : null;
+        lastCopiedRecord = position == null || lastRecord == null ? null : lastRecord.toLastRecordBefore(position);
         return true;
     }
 

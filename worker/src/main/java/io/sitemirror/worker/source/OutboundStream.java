@@ -1,12 +1,12 @@
 package io.sitemirror.worker.source;
 
 import io.sitemirror.worker.feed.FeedProtocol;
+import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.PayloadWriter;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
-import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.proto.FeedEvent;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A full window would reduce a hot partition to one fetch per round trip. A lagging stream may therefore also hold as
  * much as the target has released of its backlog, up to a quarter of the window.
  */
-final class OutboundStream implements LogListener {
+final class OutboundStream implements ValidatingCursor.Listener {
     /** Above the credit that a target may leave unreported. */
     private static final long MIN_STREAM_WINDOW_BYTES = 2L * FeedProtocol.STREAM_CREDIT_STEP;
 
@@ -248,6 +248,11 @@ final class OutboundStream implements LogListener {
     @Override
     public void onTruncation(long previousOffset, LogPosition divergence) {
         sendEvent(FeedEvent.newBuilder().setDiverged(toProto(divergence)), divergence);
+    }
+
+    @Override
+    public void onOtherLastRecord(OtherLastRecord record) {
+        sendEvent(FeedEvent.newBuilder().setOtherLastRecord(record.toProto()), buffer.getEndPosition());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.source;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
@@ -8,8 +9,6 @@ import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
-import io.sitemirror.worker.kafka.fetch.LogRecord;
-import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.IsolationLevel;
@@ -21,10 +20,18 @@ import org.apache.kafka.common.TopicIdPartition;
  * position only by its leader epoch, which a restore from a snapshot reuses. See journal/restored-origin.md.
  */
 final class ValidatingCursor implements LogCursor, LogListener {
+    interface Listener extends LogListener {
+        void onOtherLastRecord(OtherLastRecord record);
+    }
+
     private enum State {
         READING_LAST_RECORD,
         /** The record differs. If the broker reports a divergence too, its report is the more exact one. */
         RECORD_DIFFERS,
+        /** The record is gone, or others may follow it. The broker must accept the position before a scan. */
+        SCAN_NEEDED,
+        /** Looking for the log's last record before the position. */
+        SCANNING,
         FORWARDING
     }
 
@@ -33,9 +40,11 @@ final class ValidatingCursor implements LogCursor, LogListener {
     private final LogPosition position;
     private final RecordFingerprint lastRecord;
     private final boolean compacted;
-    private final LogListener listener;
-    private State state = State.READING_LAST_RECORD;
+    private final Listener listener;
+    private State state;
     private LogCursor cursor;
+    private LastRecordScan scan;
+    private boolean recordMatches;
 
     ValidatingCursor(
             LogReader reader,
@@ -43,14 +52,16 @@ final class ValidatingCursor implements LogCursor, LogListener {
             LogPosition position,
             RecordFingerprint lastRecord,
             boolean compacted,
-            LogListener listener) {
+            Listener listener) {
         this.reader = reader;
         this.partition = partition;
         this.position = position;
         this.lastRecord = lastRecord;
         this.compacted = compacted;
         this.listener = listener;
-        cursor = openCursor(LogPosition.ofOffset(lastRecord.coordinates().offset()));
+        scan = new LastRecordScan(partition.topicId(), lastRecord.coordinates().offset(), position.offset());
+        state = lastRecord.isUnknown() ? State.SCAN_NEEDED : State.READING_LAST_RECORD;
+        cursor = openCursor(lastRecord.isUnknown() ? position : LogPosition.ofOffset(scan.getStartOffset()));
     }
 
     @Override
@@ -79,6 +90,10 @@ final class ValidatingCursor implements LogCursor, LogListener {
             listener.onChunk(chunk);
         } else if (state == State.READING_LAST_RECORD) {
             compareLastRecord(chunk);
+        } else if (state == State.SCAN_NEEDED) {
+            startScan(chunk);
+        } else if (state == State.SCANNING) {
+            continueScan(chunk);
         } else {
             LogPosition divergence =
                     LogPosition.ofOffset(lastRecord.coordinates().offset());
@@ -103,8 +118,8 @@ final class ValidatingCursor implements LogCursor, LogListener {
     }
 
     private void forwardEvent(Runnable event) {
-        if (state == State.READING_LAST_RECORD) {
-            reopenCursor(position, State.FORWARDING);
+        if (state == State.READING_LAST_RECORD || state == State.SCANNING) {
+            reopenCursor(position, State.SCAN_NEEDED);
         } else {
             state = State.FORWARDING;
             event.run();
@@ -113,29 +128,27 @@ final class ValidatingCursor implements LogCursor, LogListener {
 
     private void compareLastRecord(LogChunk chunk) {
         long offset = lastRecord.coordinates().offset();
-        LogBatch batch = chunk.batches().isEmpty() ? null : chunk.batches().get(0);
-        if (batch != null && batch.baseOffset() <= offset) {
-            try (RecordIterator records = batch.openValidRecords()) {
-                LogRecord record = records.readNext();
-                if (batch.isMarker() || (record != null && record.offset() == offset)) {
-                    OriginHeader coordinates = new OriginHeader(partition.topicId(), batch.leaderEpoch(), offset);
-                    continueAfter(
-                            chunk, record != null && lastRecord.equals(RecordFingerprint.of(coordinates, record)));
-                    return;
-                }
-            }
+        LastRecordScan entry = new LastRecordScan(partition.topicId(), offset, offset + 1);
+        boolean passed = entry.addChunk(chunk);
+        recordMatches = lastRecord.equals(entry.getLastRecord());
+        if (recordMatches) {
+            continueAfterLastRecord(chunk);
+            return;
         }
+        LogBatch batch = chunk.batches().isEmpty() ? null : chunk.batches().get(0);
         // Without compaction, an offset that the cursor has passed without a batch belongs to an aborted transaction.
-        boolean aborted =
-                !compacted && chunk.nextPosition().offset() > offset && (batch == null || batch.baseOffset() > offset);
-        reopenCursor(position, aborted ? State.RECORD_DIFFERS : State.FORWARDING);
+        boolean differs = (batch != null && batch.baseOffset() <= offset)
+                ? batch.isMarker() || entry.getLastRecord() != null
+                : passed && !compacted;
+        reopenCursor(position, differs ? State.RECORD_DIFFERS : State.SCAN_NEEDED);
     }
 
     /** The position usually follows the last record directly, so that the validation needs no fetch of its own. */
-    private void continueAfter(LogChunk chunk, boolean recordMatches) {
+    private void continueAfterLastRecord(LogChunk chunk) {
         OriginHeader coordinates = lastRecord.coordinates();
-        if (!recordMatches || !position.equals(new LogPosition(coordinates.leaderEpoch(), coordinates.offset() + 1))) {
-            reopenCursor(position, recordMatches ? State.FORWARDING : State.RECORD_DIFFERS);
+        if (!position.equals(new LogPosition(coordinates.leaderEpoch(), coordinates.offset() + 1))) {
+            boolean verified = scan.addChunk(chunk) && lastRecord.equals(scan.getLastRecord());
+            reopenCursor(position, verified ? State.FORWARDING : State.SCAN_NEEDED);
             return;
         }
         List<LogBatch> batches = new ArrayList<>(chunk.batches());
@@ -147,6 +160,42 @@ final class ValidatingCursor implements LogCursor, LogListener {
                 chunk.logStartOffset(),
                 chunk.lastStableOffset(),
                 chunk.highWatermark()));
+    }
+
+    /** {@code chunk} starts at the position. Before that is stable, the chunks are empty. */
+    private void startScan(LogChunk chunk) {
+        long startOffset =
+                Math.max(chunk.logStartOffset(), lastRecord.coordinates().offset());
+        if (startOffset >= position.offset()) {
+            forwardEvent(() -> listener.onChunk(chunk));
+        } else if (chunk.lastStableOffset() >= position.offset()) {
+            scan = new LastRecordScan(partition.topicId(), startOffset, position.offset());
+            reopenCursor(LogPosition.ofOffset(startOffset), State.SCANNING);
+        }
+    }
+
+    private void continueScan(LogChunk chunk) {
+        if (!scan.addChunk(chunk)) {
+            if (chunk.highWatermark() < position.offset()) {
+                reopenCursor(position, State.SCAN_NEEDED);
+            }
+            return;
+        }
+        RecordFingerprint found = scan.getLastRecord();
+        if (found == null && scan.getStartOffset() > chunk.logStartOffset()) {
+            scan = scan.createPrecedingScan(chunk.logStartOffset());
+            reopenCursor(LogPosition.ofOffset(scan.getStartOffset()), State.SCANNING);
+            return;
+        }
+        reopenCursor(position, State.FORWARDING);
+        if (found != null && !found.equals(lastRecord)) {
+            long firstUnverifiedOffset =
+                    recordMatches ? lastRecord.coordinates().offset() + 1 : chunk.logStartOffset();
+            listener.onOtherLastRecord(new OtherLastRecord(
+                    found,
+                    scan.endsWithTombstone(),
+                    Math.min(firstUnverifiedOffset, found.coordinates().offset())));
+        }
     }
 
     private void reopenCursor(LogPosition start, State nextState) {

@@ -180,6 +180,7 @@ final class InMemoryOrigin {
             RecordFingerprint lastRecord = listener.getLastRecord();
             if (position.equals(previous)
                     && lastRecord != null
+                    && !lastRecord.isUnknown()
                     && log.stream()
                             .filter(record ->
                                     record.offset() == lastRecord.coordinates().offset())

@@ -23,6 +23,9 @@ import org.apache.kafka.common.TopicIdPartition;
 final class InMemorySyncs {
     private record Progress(long copyEndOffset, OriginPosition position, boolean afterAppend) {}
 
+    /** Resumes after the markers that follow the last record. Valid only if the copy is never truncated. */
+    boolean restoresTrailingProgress;
+
     private final Map<TopicIdPartition, List<Long>> segmentStarts = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, Progress> progress = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, Map<Long, Long>> appends = new ConcurrentHashMap<>();
@@ -72,6 +75,9 @@ final class InMemorySyncs {
                 if (position == null
                         && stored != null
                         && (!stored.afterAppend() || stored.copyEndOffset() <= chunk.logStartOffset())) {
+                    position = stored.position();
+                }
+                if (restoresTrailingProgress && stored != null) {
                     position = stored.position();
                 }
                 cursor.cancel();

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedCluster;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -31,7 +34,7 @@ final class SinkFixture {
 
     record Worker(SimulatedProcess process, ManualMembership membership, SinkTask task) {}
 
-    final ManualScheduler simulation = new ManualScheduler();
+    final ManualScheduler simulation;
     final InMemoryOrigin origin = new InMemoryOrigin();
     final InMemorySyncs syncs = new InMemorySyncs();
     final ProblemRegistry problems = new ProblemRegistry();
@@ -40,11 +43,17 @@ final class SinkFixture {
     final List<WorkerInfo> owners = new ArrayList<>();
     final SimulatedCluster cluster;
     UnaryOperator<SinkContext> contextDecorator = UnaryOperator.identity();
+    Function<Scheduler, OriginFeed> feedFactory = origin::createFeed;
     private final int shardCount;
     private int partitionCount;
     private int workerCount;
 
     SinkFixture(Random random, int partitionCount, int shardCount) {
+        this(new ManualScheduler(), random, partitionCount, shardCount);
+    }
+
+    SinkFixture(ManualScheduler simulation, Random random, int partitionCount, int shardCount) {
+        this.simulation = simulation;
         this.shardCount = shardCount;
         cluster = new SimulatedCluster(simulation, random);
         cluster.createTopic(COPY, partitionCount);
@@ -72,7 +81,7 @@ final class SinkFixture {
                 cluster.createProduceClient(process),
                 cluster.createTransactionClient(process),
                 reader,
-                origin.createFeed(process),
+                feedFactory.apply(process),
                 syncs.createRecorder(reader),
                 membership,
                 problems);

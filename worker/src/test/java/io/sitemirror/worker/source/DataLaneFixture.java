@@ -41,15 +41,15 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 
 /** Two source workers at north and one feed at harbor, 90 ms apart, in virtual time. */
-final class DataLaneFixture implements AutoCloseable {
+public final class DataLaneFixture implements AutoCloseable {
     static final HostPort TARGET_ADDRESS = new HostPort("target", 7400);
     private static final Duration COMPRESSION_TIME = Duration.ofMillis(1);
     private static final MirrorConfig CONFIG =
             TestConfigs.createThreeSites("topics: {rules: [{pattern: billing, priority: 5}]}");
 
-    final ManualScheduler simulation = new ManualScheduler();
+    public final ManualScheduler simulation = new ManualScheduler();
     final SimulatedNetwork network = new SimulatedNetwork(simulation);
-    final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
+    public final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
     final ObservableValue<MirrorConfig> config = new ObservableValue<>(CONFIG);
     final ProblemRegistry problems = new ProblemRegistry();
     final SimulatedProcess[] processes = new SimulatedProcess[2];
@@ -59,9 +59,9 @@ final class DataLaneFixture implements AutoCloseable {
     private final SourceServer[] servers = new SourceServer[2];
     private final Random random;
     private final UnaryOperator<LogReader> readerDecorator;
-    private final LinkFeed feed;
+    public final LinkFeed feed;
 
-    DataLaneFixture(Random random, UnaryOperator<LogReader> readerDecorator) {
+    public DataLaneFixture(Random random, UnaryOperator<LogReader> readerDecorator) {
         this.random = random;
         this.readerDecorator = readerDecorator;
         cluster = new SimulatedCluster(simulation, random);
@@ -73,21 +73,21 @@ final class DataLaneFixture implements AutoCloseable {
     }
 
     /** Replaces a worker. The peer's connections are not closed, as after a crash of the worker's host. */
-    void restartWorker(int index) {
+    public void restartWorker(int index) {
         network.cut(workers[index].address(), TARGET_ADDRESS);
         stopWorker(index);
         startWorker(index);
         network.heal(workers[index].address(), TARGET_ADDRESS);
     }
 
-    void assignShards(int... workerIndexes) {
+    public void assignShards(int... workerIndexes) {
         List<WorkerInfo> owners =
                 Arrays.stream(workerIndexes).mapToObj(index -> workers[index]).toList();
         assignments.set(Map.of(
                 "north", new SiteAssignment("north", 1, List.of(workers), workers[0], owners, Map.of(), List.of())));
     }
 
-    void createExportedTopic(String topic, int partitionCount) {
+    public void createExportedTopic(String topic, int partitionCount) {
         exportTopic(topic, cluster.createTopic(topic, partitionCount), partitionCount);
     }
 
@@ -97,7 +97,7 @@ final class DataLaneFixture implements AutoCloseable {
         catalog.set(new TopicCatalog(true, topics, Map.of(), Map.of()));
     }
 
-    SimulatedLog getLog(String topic, int partition) {
+    public SimulatedLog getLog(String topic, int partition) {
         return cluster.getLog(new TopicPartition(topic, partition));
     }
 
@@ -192,9 +192,9 @@ final class DataLaneFixture implements AutoCloseable {
 
         @Override
         public RecordFingerprint getLastRecord() {
-            RecordFingerprint fingerprint =
-                    lastRecord == null ? null : RecordFingerprint.of(position.topicId(), lastRecord);
-            return fingerprint != null && fingerprint.isInHistoryOf(position) ? fingerprint : null;
+            return lastRecord == null
+                    ? null
+                    : RecordFingerprint.of(position.topicId(), lastRecord).toLastRecordBefore(position);
         }
 
         @Override

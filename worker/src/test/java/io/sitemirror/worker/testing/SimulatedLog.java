@@ -217,6 +217,15 @@ public final class SimulatedLog {
         notifyWaiters();
     }
 
+    /** Like {@link #truncate}, but reuses the leader epoch, as a cluster that is restored from a snapshot can. */
+    public void restoreSnapshot(long offset) {
+        int reusedEpoch = getLeaderEpoch();
+        truncate(offset);
+        epochStarts.remove(getLeaderEpoch());
+        epochStarts.putIfAbsent(reusedEpoch, endOffset);
+        truncationEpoch = reusedEpoch;
+    }
+
     /** Removes the records that {@code isObsolete} selects, as compaction does. Their batches remain, possibly empty. */
     public void compact(Predicate<LogRecord> isObsolete) {
         entries.replaceAll(entry -> new Entry(

@@ -1,0 +1,88 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.OtherLastRecord;
+import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.runtime.Cancellable;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from the copy where a {@link RecordQueue} continues after a {@link Divergence}. See journal/restored-origin.md. */
+final class DivergenceResolver implements Cancellable {
+    /** The offsets that sinks have written, and whether the topic is compacted. */
+    record Copy(long startOffset, long endOffset, boolean compacted, PartitionRecorder recorder) {}
+
+    private final FenceScope scope;
+    private final RecordQueue queue;
+    private final Copy copy;
+    private final Runnable beforeResolution;
+    private @Nullable DivergenceSearch search;
+
+    DivergenceResolver(FenceScope scope, RecordQueue queue, Copy copy, Runnable beforeResolution) {
+        this.scope = scope;
+        this.queue = queue;
+        this.copy = copy;
+        this.beforeResolution = beforeResolution;
+    }
+
+    void start(Divergence divergence) {
+        OtherLastRecord otherLastRecord = divergence.otherLastRecord();
+        startSearch(divergence, result -> {
+            if (otherLastRecord != null) {
+                compareRecords(divergence.previous(), otherLastRecord, result.lastCommonRecord());
+                return;
+            }
+            beforeResolution.run();
+            queue.resolveDivergence(
+                    result.resumePosition(),
+                    result.lastCommonRecord(),
+                    result.firstLostOffset(),
+                    divergence.previous().offset());
+        });
+    }
+
+    @Override
+    public void cancel() {
+        Objects.requireNonNull(search).cancel();
+    }
+
+    private void startSearch(Divergence divergence, Consumer<DivergenceSearch.Result> onResult) {
+        search = new DivergenceSearch(scope, queue.getOrigin(), divergence, onResult);
+        search.start(
+                copy.startOffset(),
+                copy.endOffset(),
+                copy.recorder().getStreamStartOffset(),
+                copy.recorder().getSegmentStartOffsets());
+    }
+
+    /** {@code copied} is the copy's last record up to the origin offset of {@code other}. */
+    private void compareRecords(OriginPosition position, OtherLastRecord other, @Nullable RecordFingerprint copied) {
+        boolean verified = other.fingerprint().equals(copied)
+                || other.getOffset() < copy.recorder().getStreamStartOffset();
+        if (verified || mayHaveBeenRemoved(other, copied)) {
+            beforeResolution.run();
+            queue.acceptLastRecord(other, verified);
+        } else {
+            start(new Divergence(
+                    position, new OriginPosition(position.topicId(), OriginPosition.UNKNOWN_EPOCH, other.getOffset())));
+        }
+    }
+
+    /**
+     * Compaction removes a value only for a later record with its key, and the origin would then have removed it before
+     * that record. So the copy can lack only a tombstone, or a value that a record of a lost tail has replaced.
+     */
+    private boolean mayHaveBeenRemoved(OtherLastRecord other, @Nullable RecordFingerprint copied) {
+        if (copied != null && copied.coordinates().offset() == other.getOffset()) {
+            return false;
+        }
+        RecordFingerprint claimed = queue.getLastRecord();
+        boolean followsClaimedRecord = claimed == null
+                || claimed.isUnknown()
+                || other.getOffset() > claimed.coordinates().offset();
+        return (copied == null && Objects.requireNonNull(search).hasReachedDeletedRecords())
+                || (copy.compacted() && (other.tombstone() || followsClaimedRecord));
+    }
+}

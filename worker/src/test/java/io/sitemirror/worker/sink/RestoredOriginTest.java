@@ -1,0 +1,212 @@
+package io.sitemirror.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.source.DataLaneFixture;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The production source, link feed and sink, when the last copied record does not show whether the origin was restored
+ * from a snapshot. Timestamps number the committed records of all histories.
+ */
+class RestoredOriginTest {
+    private static final ProducerIdentity PRODUCER = new ProducerIdentity("application", 1, (short) 0);
+
+    private final DataLaneFixture lane = new DataLaneFixture(new Random(1), UnaryOperator.identity());
+    private final SinkFixture target = new SinkFixture(lane.simulation, new Random(1), 1, 1);
+    private final SimulatedLog copy = target.getLog(0);
+    private SimulatedLog origin;
+    private long recordCount;
+
+    @AfterEach
+    void closeLane() {
+        lane.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 90, 100})
+    void compactionAloneRepeatsAndReportsNothing(int removedCount) {
+        copyInitialRecords("compact", 100);
+        compactLog(origin, 100 - removedCount, 100);
+        appendRecords(1);
+
+        assertEachRecordIsCopiedOnce();
+        assertThat(target.problems.getProblems()).isEmpty();
+    }
+
+    @Test
+    void retentionAloneRepeatsAndReportsNothing() {
+        copyInitialRecords("delete", 10);
+        origin.deleteRecordsBefore(10);
+        copy.deleteRecordsBefore(copy.getEndOffset());
+        appendRecords(1);
+
+        assertEachRecordIsCopiedOnce();
+        assertThat(target.problems.getProblems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 90})
+    void copiesNewRecordsIfCompactionRemovedTheLastOffsetOfTheRestoredOrigin(int removedCount) {
+        copyInitialRecords("compact", 100);
+        origin.restoreSnapshot(5);
+        appendRecords(95 - removedCount);
+        appendObsoleteRecords(removedCount);
+        appendRecords(1);
+
+        assertEachRecordIsCopiedOnce();
+        assertProblem(PartitionProblems.ORIGIN_DIVERGED, "offsets 5 to 99");
+    }
+
+    @Test
+    void copiesNewRecordsIfCompactionLeftNoCommonOffsetAfterTheSnapshot() {
+        copyInitialRecords("compact", 10);
+        compactLog(copy, 5, 9);
+        origin.restoreSnapshot(5);
+        appendRecords(4);
+        appendObsoleteRecords(1);
+
+        runSink();
+
+        assertThat(copy.getRecordHistory())
+                .extracting(LogRecord::timestamp)
+                .containsExactly(0L, 1L, 2L, 3L, 4L, 9L, 10L, 11L, 12L, 13L);
+        assertProblem(PartitionProblems.ORIGIN_DIVERGED, "offsets 5 to 9");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5})
+    void copiesNewRecordsThatReuseTheOffsetsOfAnAbortedTransaction(long logStartOffset) {
+        copyInitialRecords("delete", 5);
+        appendAbortedTransaction();
+        runSink();
+        origin.restoreSnapshot(5);
+        appendRecords(3);
+        origin.deleteRecordsBefore(logStartOffset);
+
+        assertEachRecordIsCopiedOnce();
+        assertProblem(PartitionProblems.ORIGIN_DIVERGED, "offsets 5 to 6");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void validatesAPositionInALaterEpochThanTheLastRecord(boolean restored) {
+        copyInitialRecords("delete", 5);
+        origin.electLeader();
+        appendAbortedTransaction();
+        runSink();
+        if (restored) {
+            origin.restoreSnapshot(5);
+        }
+        appendRecords(3);
+
+        assertEachRecordIsCopiedOnce();
+        assertThat(target.problems.getProblems()).hasSize(restored ? 1 : 0);
+    }
+
+    @Test
+    void reportsTheRangeIfRetentionDeletedTheCopyOfTheOriginsLastRecord() {
+        copyInitialRecords("compact,delete", 10);
+        origin.deleteRecordsBefore(3);
+        compactLog(origin, 8, 10);
+        copy.deleteRecordsBefore(copy.getEndOffset() - 1);
+        appendRecords(1);
+
+        assertEachRecordIsCopiedOnce();
+        assertProblem(PartitionProblems.ORIGIN_UNVERIFIED, "offsets 3 to 7");
+    }
+
+    @Test
+    void reportsTheRangeIfTheOriginsLastRecordIsATombstoneThatTheCopyLacks() {
+        copyInitialRecords("compact", 5);
+        origin.appendRecords(List.of(new LogRecord(0, recordCount++, ByteBuffer.allocate(1), null, new Header[0])));
+        appendRecords(1);
+        assertEachRecordIsCopiedOnce();
+        compactLog(copy, 5, 6);
+        compactLog(origin, 6, 7);
+
+        runSink();
+
+        assertThat(copy.getRecordHistory()).hasSize(6);
+        assertProblem(PartitionProblems.ORIGIN_UNVERIFIED, "offsets 0 to 5");
+    }
+
+    private void copyInitialRecords(String cleanupPolicy, int count) {
+        lane.createExportedTopic("orders", 1);
+        origin = lane.getLog("orders", 0);
+        OriginTopic topic =
+                new OriginTopic("north", "orders", origin.getTopicId(), 1, Map.of("cleanup.policy", cleanupPolicy));
+        RemoteTopic remoteTopic = new RemoteTopic(topic, SinkFixture.COPY, copy.getTopicId(), 1, 1_000, true);
+        lane.catalog.set(new TopicCatalog(true, Map.of("orders", topic), Map.of(), Map.of()));
+        target.catalog.set(new TopicCatalog(true, Map.of(), Map.of(SinkFixture.COPY, remoteTopic), Map.of()));
+        target.syncs.restoresTrailingProgress = true;
+        target.feedFactory = process -> lane.feed;
+        appendRecords(count);
+        assertEachRecordIsCopiedOnce();
+    }
+
+    private static List<LogRecord> createRecord(long timestamp) {
+        return List.of(new LogRecord(0, timestamp, null, ByteBuffer.allocate(1), new Header[0]));
+    }
+
+    private void appendRecords(int count) {
+        for (int index = 0; index < count; index++) {
+            origin.appendRecords(createRecord(recordCount++));
+        }
+    }
+
+    private void appendObsoleteRecords(int count) {
+        for (int index = 0; index < count; index++) {
+            origin.appendRecords(createRecord(Long.MAX_VALUE));
+        }
+        origin.compact(record -> record.timestamp() == Long.MAX_VALUE);
+    }
+
+    private void appendAbortedTransaction() {
+        origin.appendTransactionalRecords(PRODUCER, createRecord(Long.MAX_VALUE));
+        origin.appendMarker(PRODUCER, false);
+    }
+
+    private static void compactLog(SimulatedLog log, long firstTimestamp, long endTimestamp) {
+        log.compact(record -> record.timestamp() >= firstTimestamp && record.timestamp() < endTimestamp);
+    }
+
+    /** Lets a new worker take over the partition, copy it and release it. */
+    private void runSink() {
+        SinkFixture.Worker worker = target.startOwner();
+        target.advanceMillis(20_000);
+        target.owners.set(0, target.startWorker().membership().getSelf());
+        worker.membership().refreshView();
+        target.advanceMillis(1_000);
+    }
+
+    private void assertEachRecordIsCopiedOnce() {
+        runSink();
+        assertThat(copy.getRecordHistory())
+                .extracting(LogRecord::timestamp)
+                .containsExactlyElementsOf(
+                        LongStream.range(0, recordCount).boxed().toList());
+    }
+
+    private void assertProblem(String kind, String range) {
+        assertThat(target.problems.getProblems()).extracting(Problem::kind).containsExactly(kind);
+        assertThat(target.problems.getProblems().get(0).cause()).contains(range);
+    }
+}
