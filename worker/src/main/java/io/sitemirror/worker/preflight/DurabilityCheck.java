@@ -1,5 +1,6 @@
 package io.sitemirror.worker.preflight;
 
+import io.sitemirror.worker.topic.OriginTopic;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -58,8 +59,8 @@ final class DurabilityCheck {
                 TopicConfig.DELETE_RETENTION_MS_CONFIG,
                 hasNumber(TopicConfig.DELETE_RETENTION_MS_CONFIG, retentionMs -> retentionMs < MIN_RETENTION.toMillis())
                         .and(topic -> topics.findConfig(topic, TopicConfig.CLEANUP_POLICY_CONFIG)
-                                .orElse("")
-                                .contains(TopicConfig.CLEANUP_POLICY_COMPACT)),
+                                .map(OriginTopic::isCompactionPolicy)
+                                .orElse(false)),
                 "An outage of under " + MIN_RETENTION.toHours()
                         + " hours lets compaction remove tombstones before they are copied",
                 "Raise delete.retention.ms above the longest outage plus its recovery time.");

@@ -11,6 +11,10 @@ import org.apache.kafka.common.config.TopicConfig;
  */
 public record OriginTopic(String site, String name, Uuid topicId, int partitionCount, Map<String, String> configs) {
     public boolean isCompacted() {
-        return configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "").contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+        return isCompactionPolicy(configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, ""));
+    }
+
+    public static boolean isCompactionPolicy(String cleanupPolicy) {
+        return cleanupPolicy.contains(TopicConfig.CLEANUP_POLICY_COMPACT);
     }
 }
