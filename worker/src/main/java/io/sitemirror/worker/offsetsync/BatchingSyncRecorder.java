@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -30,11 +31,25 @@ final class BatchingSyncRecorder implements SyncRecorder {
     /** Final snapshots that may not be in the store yet when this worker fences their partitions again. */
     private final Map<CopyId, OffsetMap> closedMaps = new HashMap<>();
 
+    private boolean indexLoaded;
+
     BatchingSyncRecorder(Scheduler scheduler, LogReader reader, SyncStore store, ProblemRegistry problems) {
         this.scheduler = scheduler;
         this.reader = reader;
         this.store = store;
         this.problems = problems;
+    }
+
+    @Override
+    public void findStoredTail(TopicIdPartition partition, Consumer<@Nullable StoredTail> onResult) {
+        if (indexLoaded) {
+            onResult.accept(getLatestMap(CopyId.of(partition)).getStoredTail());
+        } else {
+            store.runWhenCaughtUp(scheduler, () -> {
+                indexLoaded = true;
+                findStoredTail(partition, onResult);
+            });
+        }
     }
 
     @Override
@@ -126,6 +141,11 @@ final class BatchingSyncRecorder implements SyncRecorder {
         @Override
         public void recordAppend(long copyOffset, int originLeaderEpoch, long originOffset) {
             builder.addRecord(copyOffset, originLeaderEpoch, originOffset);
+        }
+
+        @Override
+        public void recordLastRecord(long copyOffset, long producerId, short producerEpoch, RecordFingerprint record) {
+            builder.setLastRecord(copyOffset, new LastRecord(producerId, producerEpoch, record.timestamp(), record.checksum()));
         }
 
         @Override

@@ -203,7 +203,7 @@ final class MapRecovery implements Cancellable {
 
         private void scanHeaders(
                 long startOffset, BiPredicate<Long, OriginHeader> headerHandler, LongConsumer completionHandler) {
-            if (startOffset >= endOffset) {
+            if (startOffset >= Math.min(endOffset, copiedEndOffset)) {
                 completionHandler.accept(endOffset);
                 return;
             }

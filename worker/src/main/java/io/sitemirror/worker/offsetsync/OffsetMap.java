@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
@@ -17,7 +18,7 @@ record OffsetMap(List<Segment> segments, SyncProgress progress) {
     static final int MAX_SEGMENT_COUNT = 16;
     static final OffsetMap EMPTY = new OffsetMap(
             List.of(),
-            new SyncProgress(new SyncVersion(-1, -1, 0, 0), -1, 0, LogPosition.ofOffset(0), false, List.of()));
+            new SyncProgress(new SyncVersion(-1, -1, 0, 0), -1, 0, LogPosition.ofOffset(0), false, List.of(), null));
 
     SyncVersion getVersion() {
         return progress.version();
@@ -48,6 +49,24 @@ record OffsetMap(List<Segment> segments, SyncProgress progress) {
         return progress.ranges().isEmpty()
                 ? null
                 : progress.ranges().get(progress.ranges().size() - 1);
+    }
+
+    @Nullable
+    StoredTail getStoredTail() {
+        OffsetRange range = getLastRange();
+        LastRecord record = progress.lastRecord();
+        if (range == null || record == null || findSegmentIndex(range.copyOffset()) < 0) {
+            return null;
+        }
+        OriginHeader coordinates = new OriginHeader(
+                segments.get(findSegmentIndex(range.copyOffset())).start().topicId(),
+                range.originLeaderEpoch(),
+                range.getOriginEndOffset() - 1);
+        return new StoredTail(
+                new LogPosition(progress.localLeaderEpoch(), range.getCopyEndOffset()),
+                record.producerId(),
+                record.producerEpoch(),
+                new RecordFingerprint(coordinates, record.timestamp(), record.checksum()));
     }
 
     /** Returns the index of the segment that contains {@code copyOffset}, or -1 if it precedes all of them. */
@@ -171,7 +190,7 @@ record OffsetMap(List<Segment> segments, SyncProgress progress) {
                 getVersion().sequence());
         return new OffsetMap(
                 keptSegments,
-                new SyncProgress(version, progress.localLeaderEpoch(), copyEndOffset, originEnd, false, ranges));
+                new SyncProgress(version, progress.localLeaderEpoch(), copyEndOffset, originEnd, false, ranges, null));
     }
 
     private static SyncProgress withRanges(SyncProgress progress, List<OffsetRange> ranges) {
@@ -180,7 +199,6 @@ record OffsetMap(List<Segment> segments, SyncProgress progress) {
                 progress.localLeaderEpoch(),
                 progress.copyEndOffset(),
                 progress.originEnd(),
-                progress.endsWithLoss(),
-                ranges);
+                progress.endsWithLoss(), ranges, progress.lastRecord());
     }
 }

@@ -18,6 +18,7 @@ final class OffsetMapBuilder {
     private int originEndLeaderEpoch;
     private long originEndOffset;
     private boolean endsWithLoss;
+    private @Nullable LastRecord lastRecord;
 
     /** Continues {@code map}, which describes the local log as of {@code localLeaderEpoch}. */
     OffsetMapBuilder(OffsetMap map, int localLeaderEpoch) {
@@ -76,6 +77,14 @@ final class OffsetMapBuilder {
         originEndLeaderEpoch = originLeaderEpoch;
         originEndOffset = originOffset + 1;
         endsWithLoss = false;
+        lastRecord = null;
+    }
+
+    /** Describes the record at {@code copyOffset}, unless it is not the last one that was added. */
+    void setLastRecord(long copyOffset, LastRecord record) {
+        if (copyOffset + 1 == ranges.getEmptyFromOffset()) {
+            lastRecord = record;
+        }
     }
 
     /** Adds a record read from the copy, and starts a segment if its header does not continue the current one. */
@@ -140,7 +149,7 @@ final class OffsetMapBuilder {
                         copyEndOffset,
                         new LogPosition(originEndLeaderEpoch, originEndOffset),
                         endsWithLoss,
-                        ranges.getRanges()));
+                        ranges.getRanges(), lastRecord));
     }
 
     private Uuid getOriginTopicId() {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.client.OriginPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ public interface PartitionRecorder {
 
     /** Records one acknowledged record without allocating. {@link #recordCopyEnd} follows the last one of a batch. */
     void recordAppend(long copyOffset, int originLeaderEpoch, long originOffset);
+
+    /** Describes the last copied record and its batch's producer, for {@link SyncRecorder#findStoredTail}. */
+    void recordLastRecord(long copyOffset, long producerId, short producerEpoch, RecordFingerprint record);
 
     /**
      * Records that all records below {@code copyEndOffset} have been recorded, after a batch or a local marker.

@@ -128,6 +128,10 @@ final class SyncCodec {
             copyOffset = range.copyOffset();
             originOffset = range.originOffset();
         }
+        LastRecord last = progress.lastRecord();
+        if (last != null) {
+            stored.addLastRecord(last.producerId()).addLastRecord(last.producerEpoch()).addLastRecord(last.timestamp()).addLastRecord(last.checksum());
+        }
         return stored.build();
     }
 
@@ -161,7 +165,8 @@ final class SyncCodec {
                 stored.getCopyEndOffset(),
                 new LogPosition(stored.getOriginEndLeaderEpoch(), stored.getOriginEndOffset()),
                 stored.getEndsWithLoss(),
-                List.of(ranges));
+                List.of(ranges),
+                stored.getLastRecordCount() < 4 ? null : new LastRecord(stored.getLastRecord(0), (short) stored.getLastRecord(1), stored.getLastRecord(2), (int) stored.getLastRecord(3)));
     }
 
     private static void checkFormatVersion(int version) throws InvalidProtocolBufferException {

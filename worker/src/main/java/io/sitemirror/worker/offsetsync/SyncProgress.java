@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import org.jspecify.annotations.Nullable;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import java.util.List;
 
@@ -10,6 +11,7 @@ import java.util.List;
  * @param originEnd the copy is complete up to this position of the last segment's origin topic
  * @param endsWithLoss whether retention deleted origin records between the last copied record and {@code originEnd}
  * @param ranges in copy order. Any range may be omitted except the one with the copy's last record.
+ * @param lastRecord describes the last record of {@code ranges}; null if the writer has neither appended nor read it
  */
 record SyncProgress(
         SyncVersion version,
@@ -17,4 +19,4 @@ record SyncProgress(
         long copyEndOffset,
         LogPosition originEnd,
         boolean endsWithLoss,
-        List<OffsetRange> ranges) {}
+        List<OffsetRange> ranges, @Nullable LastRecord lastRecord) {}

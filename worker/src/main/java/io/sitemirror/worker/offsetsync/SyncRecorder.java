@@ -1,11 +1,15 @@
 package io.sitemirror.worker.offsetsync;
 
+import org.jspecify.annotations.Nullable;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicIdPartition;
 
 /** Stores the offset syncs of the copies that a sink writes. All calls and callbacks are on one scheduler. */
 public interface SyncRecorder {
+    /** Passes a recently stored tail of a copy, or null, to {@code onResult}, which may run inside this call. */
+    void findStoredTail(TopicIdPartition partition, Consumer<@Nullable StoredTail> onResult);
+
     /**
      * Takes over the syncs of a copy after a fence: loads the stored state, discards what the log has lost, and replays
      * the headers from there up to the fence marker. Retries until it succeeds or is cancelled.

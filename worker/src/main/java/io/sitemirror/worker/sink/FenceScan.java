@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import org.jspecify.annotations.Nullable;
+import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
@@ -19,7 +21,8 @@ import org.apache.kafka.common.IsolationLevel;
  * <ol>
  *   <li>Ask the leader for the log end. A marker for a log that it has not created yet can stall the coordinator.
  *   <li>Commit a marker of the primary ID, unless the partition already has its epoch.
- *   <li>Read from the predecessor of the last copied batch up to that marker, in growing windows.
+ *   <li>Read from the {@link StoredTail} up to that marker. If there is none, or the log no longer has it, read from the
+ *       predecessor of the last copied batch, in growing windows.
  *   <li>Commit and read a marker of each backfill ID that is still at epoch 0 in that range. If a part of the range is gone, do that for the backfill IDs of the most recent epochs.
  * </ol>
  *
@@ -53,6 +56,10 @@ final class FenceScan extends LogScan {
     private long startOffset;
     private long firstBatchOffset;
     private boolean backfillIdsFenced;
+    /** The high watermark before the primary marker was requested. */
+    private long unfencedEndOffset;
+    /** The end of the stored tail if the read started there, otherwise -1. */
+    private long storedEndOffset = -1;
 
     /** The end of the adopted prefix, whose records are neither read nor reported as foreign. */
     private long minStartOffset;
@@ -65,17 +72,24 @@ final class FenceScan extends LogScan {
         tail = new LogTail(0, true, -1, misplacedOffset);
         primaryWriter = scope.generation().getPrimaryWriter();
         writers.add(primaryWriter);
-        findLogEnd();
+        findHighWatermark(this::checkEpochIsUnused);
     }
 
     @Override
     public void onRecordsDeleted(long firstLostOffset, long logStartOffset) {
-        // LogTail detects the gap from the next batch's offset.
+        // LogTail detects any other gap from the next batch's offset.
+        if (firstLostOffset == storedEndOffset) {
+            readWindowBefore(unfencedEndOffset);
+        }
     }
 
     @Override
     public void onTruncation(long previousOffset, LogPosition divergence) {
-        abort("was truncated to offset " + divergence.offset() + " during its fence");
+        if (previousOffset == storedEndOffset) {
+            readWindowBefore(unfencedEndOffset);
+        } else {
+            abort("was truncated to offset " + divergence.offset() + " during its fence");
+        }
     }
 
     @Override
@@ -90,7 +104,7 @@ final class FenceScan extends LogScan {
 
     @Override
     void onLogEnd(LogChunk chunk) {
-        boolean hasEarlierEntries = startOffset > Math.max(minStartOffset, chunk.logStartOffset());
+        boolean hasEarlierEntries = storedEndOffset < 0 && startOffset > Math.max(minStartOffset, chunk.logStartOffset());
         if (hasEarlierEntries
                 && (tail.isPredecessorUnread() || (backfillIdsFenced && tail.getCopiedEndOffset() == 0))) {
             window *= WINDOW_GROWTH_FACTOR;
@@ -112,16 +126,7 @@ final class FenceScan extends LogScan {
         }
     }
 
-    private void findLogEnd() {
-        setRead(scope.context()
-                .reader()
-                .listOffset(
-                        scope.appender().getPartition().topicPartition(),
-                        LogReader.LATEST_TIMESTAMP,
-                        IsolationLevel.READ_UNCOMMITTED,
-                        this::checkEpochIsUnused,
-                        scope.onError()));
-    }
+    
 
     /** A coordinator that lost its log's tail issues epochs again. The marker of an equal epoch fences nobody, and that of a lower one is rejected, after which the coordinator never completes the transaction. */
     private void checkEpochIsUnused(long endOffset) {
@@ -152,10 +157,34 @@ final class FenceScan extends LogScan {
             minStartOffset = 0;
         }
 
-        setRead(primaryWriter.requestMarker(scope.appender(), () -> readWindowBefore(endOffset), scope.onError()));
+        unfencedEndOffset = endOffset;
+        setRead(primaryWriter.requestMarker(scope.appender(),
+            () -> scope.context().syncs().findStoredTail(scope.appender().getPartition(), this::readTail), scope.onError()));
+    }
+
+    private void readTail(@Nullable StoredTail stored) {
+        if (isCancelled()) {
+            return;
+        }
+        if (stored != null && misplacedOffset < 0 && canValidate(stored.end())) {
+            storedEndOffset = stored.end().offset();
+            tail = new LogTail(stored, primaryWriter.getIdentity().producerId());
+            expectMarker(primaryWriter);
+            openCursor(stored.end());
+        } else {
+            readWindowBefore(unfencedEndOffset);
+        }
+    }
+
+    /** Returns whether a fetch at {@code position} detects a truncation below it, and reaches the primary marker. */
+    private boolean canValidate(LogPosition position) {
+        return position.leaderEpoch() >= 0
+                && position.leaderEpoch() <= scope.appender().getLeaderEpoch()
+                && position.offset() <= unfencedEndOffset;
     }
 
     private void readWindowBefore(long offset) {
+        storedEndOffset = -1;
         startOffset = Math.max(minStartOffset, offset - window);
         firstBatchOffset = startOffset;
         backfillIdsFenced = false;

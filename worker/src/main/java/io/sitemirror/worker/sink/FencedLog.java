@@ -40,7 +40,7 @@ final class FencedLog implements AppendListener {
     /** Each operation ends with {@link #onIdle}, {@link #onFailure} or the end of the generation. */
     interface Listener {
         /** The pending batch is in the log. {@link #onIdle} follows. */
-        void onRecordsAppended(int recordCount, long baseOffset);
+        void onRecordsAppended(ProduceBatch batch, long baseOffset);
 
         /** All records below {@code endOffset} have been reported; {@code leaderEpoch} is at most that of the last entry. */
         void onIdle(long endOffset, int leaderEpoch);
@@ -249,7 +249,7 @@ final class FencedLog implements AppendListener {
         outcomeUnknown = false;
         nextSequence = batch.getNextSequence();
         copiedEndOffset = baseOffset + batch.recordCount();
-        listener.onRecordsAppended(batch.recordCount(), baseOffset);
+        listener.onRecordsAppended(batch, baseOffset);
     }
 
     private boolean isBackfilling() {

@@ -29,6 +29,7 @@ final class GapScan extends LogScan {
     private final int pendingRecordCount;
     private final Consumer<Result> onResult;
     private boolean knownEndConfirmed;
+    private boolean highWatermarkCurrent;
     private long pendingOffset = -1;
     private long foreignOffset = -1;
     private long zombieOffset = -1;
@@ -51,7 +52,7 @@ final class GapScan extends LogScan {
         this.pendingRecordCount = pendingRecordCount;
         this.onResult = onResult;
         knownEndConfirmed = knownEnd.leaderEpoch() != LogReader.UNKNOWN_EPOCH;
-        openCursor(knownEndConfirmed ? knownEnd : LogPosition.ofOffset(knownEnd.offset() - 1));
+        startReading();
     }
 
     @Override
@@ -87,12 +88,26 @@ final class GapScan extends LogScan {
 
     @Override
     void onLogEnd(LogChunk chunk) {
+        if (!knownEndConfirmed && !highWatermarkCurrent) {
+            awaitHighWatermark();
+            return;
+        }
         abortUnlessConfirmed();
         if (!isCancelled()) {
             cancel();
             onResult.accept(new Result(
                     chunk.nextPosition(), chunk.logStartOffset(), pendingOffset, foreignOffset, zombieOffset));
         }
+    }
+
+    private void startReading() {
+        openCursor(knownEndConfirmed ? knownEnd : LogPosition.ofOffset(knownEnd.offset() - 1));
+    }
+
+    /** A new leader's high watermark can be below acknowledged records. Until it is not, only ListOffsets fails (KIP-207). */
+    private void awaitHighWatermark() {
+        highWatermarkCurrent = true;
+        findHighWatermark(unused -> startReading());
     }
 
     private void abortUnlessConfirmed() {

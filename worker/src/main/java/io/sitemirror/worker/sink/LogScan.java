@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import java.util.function.Consumer;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogListener;
@@ -79,6 +81,10 @@ abstract class LogScan implements LogListener, Cancellable {
     final void setRead(Cancellable newRead) {
         read.cancel();
         read = newRead;
+    }
+
+    final void findHighWatermark(Consumer<Long> onResult) {
+        setRead(scope.context().reader().listOffset(scope.appender().getPartition().topicPartition(), LogReader.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED, onResult, scope.onError()));
     }
 
     final void openCursor(LogPosition position) {

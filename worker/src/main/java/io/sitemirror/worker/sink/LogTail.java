@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
@@ -55,6 +57,17 @@ final class LogTail {
         markerProducerIds.add(primaryProducerId);
     }
 
+    /** Starts a summary as if the batch of {@code stored} and its predecessor had been added. */
+    LogTail(StoredTail stored, long primaryProducerId) {
+        this(stored.end().offset(), false, primaryProducerId, -1);
+        markerProducerIds.add(stored.producerId());
+        setLastBatch(new Producer(stored.producerId(), stored.producerEpoch()));
+        addProducer(stored.producerId(), stored.producerEpoch());
+        predecessorUnread = false;
+        lastRecord = stored.lastRecord();
+        lastHeader = lastRecord.coordinates();
+    }
+
     void addBatch(LogBatch batch) {
         complete &= batch.baseOffset() <= nextOffset;
         entriesRemoved |= batch.baseOffset() > nextOffset;
@@ -62,7 +75,7 @@ final class LogTail {
         if (batch.isMarker()) {
             markerProducerIds.add(batch.producerId());
             markersAfterLastBatch.add(new Producer(batch.producerId(), batch.producerEpoch()));
-            addProducer(batch);
+            addProducer(batch.producerId(), batch.producerEpoch());
             return;
         }
         try (RecordIterator records = batch.openValidRecords()) {
@@ -70,7 +83,7 @@ final class LogTail {
             OriginHeader header = record == null ? null : findHeader(record);
             if (record == null) {
                 entriesRemoved = true;
-                addProducer(batch);
+                addProducer(batch.producerId(), batch.producerEpoch());
             } else if (batch.kind() == LogBatch.Kind.TRANSACTIONAL || batch.producerId() < 0 || header == null) {
                 foreignOffset = batch.lastOffset();
             } else {
@@ -84,7 +97,7 @@ final class LogTail {
                 } else {
                     unexpectedOffsets.put(batch.producerId(), batch.lastOffset());
                 }
-                addProducer(batch);
+                addProducer(batch.producerId(), batch.producerEpoch());
             }
         }
     }
@@ -108,6 +121,14 @@ final class LogTail {
     @Nullable
     RecordFingerprint getLastRecord() {
         return isLastProducerIdentified() ? lastRecord : null;
+    }
+
+    /** Passes the last copied record, if it is known, to {@code recorder}. */
+    void recordLastRecord(PartitionRecorder recorder) {
+        RecordFingerprint record = getLastRecord();
+        if (record != null && lastProducer != null) {
+            recorder.recordLastRecord(lastBatchEndOffset - 1, lastProducer.id(), lastProducer.epoch(), record);
+        }
     }
 
     /** Returns the offset of the last record that another application wrote, or -1. */
@@ -135,11 +156,11 @@ final class LogTail {
         return !unfencedProducerIds.isEmpty();
     }
 
-    private void addProducer(LogBatch batch) {
-        if (batch.producerEpoch() == 0) {
-            unfencedProducerIds.add(batch.producerId());
+    private void addProducer(long producerId, short epoch) {
+        if (epoch == 0) {
+            unfencedProducerIds.add(producerId);
         } else {
-            unfencedProducerIds.remove(batch.producerId());
+            unfencedProducerIds.remove(producerId);
         }
     }
 
@@ -154,6 +175,11 @@ final class LogTail {
         }
         identifiedEndOffset = getCopiedEndOffset();
         predecessorUnread = !valid && !entriesRemoved;
+        setLastBatch(producer);
+        return true;
+    }
+
+    private void setLastBatch(Producer producer) {
         lastProducer = producer;
         lastBatchEndOffset = nextOffset;
         foreignOffset = -1;
@@ -164,7 +190,6 @@ final class LogTail {
         if (isLastProducerIdentified()) {
             unfencedProducerIds.clear();
         }
-        return true;
     }
 
     private boolean isNextOriginRecord(OriginHeader header) {

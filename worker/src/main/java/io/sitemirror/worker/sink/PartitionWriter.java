@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
@@ -203,9 +205,11 @@ final class PartitionWriter implements FencedLog.Listener {
     }
 
     @Override
-    public void onRecordsAppended(int recordCount, long baseOffset) {
-        queue.acknowledgeRecords(recordCount, baseOffset, getSession().recorder(), counters);
-        acknowledgedEndOffset = baseOffset + recordCount;
+    public void onRecordsAppended(ProduceBatch batch, long baseOffset) {
+        PartitionRecorder recorder = getSession().recorder();
+RecordFingerprint lastRecord = queue.acknowledgeRecords(batch.recordCount(), baseOffset, recorder, counters);
+acknowledgedEndOffset = baseOffset + batch.recordCount();
+recorder.recordLastRecord(acknowledgedEndOffset - 1, batch.producer().producerId(), batch.producer().epoch(), lastRecord);
         progressNanos = context.scheduler().getNanoTime();
         backoffMs = 0;
     }
@@ -269,6 +273,7 @@ final class PartitionWriter implements FencedLog.Listener {
                                     new Session(new FencedLog(scope, fence, fenceStartNanos, problems, this), recorder);
                             misplacedOffset = -1;
                             reportDuplicates(fence, recorder);
+fence.tail().recordLastRecord(recorder);
                             // At an unchanged position, the record that failed is still the next one.
                             if (queue.seekTo(
                                     recorder.getResumePosition(), fence.tail().getLastRecord())) {

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,6 +79,24 @@ class OffsetSyncScenarioTest {
         assertThat(recorder.getResumePosition()).isEqualTo(createPosition(110));
         assertThat(toLocal(110)).isEqualTo(new LocalPosition(12, Kind.EXACT));
         assertThat(toLocal(105)).isEqualTo(new LocalPosition(11, Kind.RAISED));
+    }
+
+    @Test
+    void storesTheTailOnlyWhileItsLastRecordIsDescribed() {
+        RecordFingerprint record = new RecordFingerprint(new OriginHeader(origin.getTopicId(), 0, 109), 1_234, -5);
+        CopyId copyId = CopyId.of(site.getIdPartition(COPY));
+        SyncIndex index = site.startWorker().store.getIndex();
+
+        recorder.recordLastRecord(10, 7, (short) 3, record);
+        recorder.recordCopyEnd(12, 0);
+        site.advanceSeconds(1);
+        assertThat(index.getMap(copyId).getStoredTail()).isEqualTo(new StoredTail(new LogPosition(0, 11), 7, (short) 3, record));
+
+        recorder.recordAppend(12, 0, 110);
+        recorder.recordLastRecord(10, 7, (short) 3, record);
+        recorder.recordCopyEnd(13, 0);
+        site.advanceSeconds(1);
+        assertThat(index.getMap(copyId).getStoredTail()).isNull();
     }
 
     @Test

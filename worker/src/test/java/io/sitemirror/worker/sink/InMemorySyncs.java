@@ -1,5 +1,10 @@
 package io.sitemirror.worker.sink;
 
+import java.util.function.IntFunction;
+import java.util.function.BooleanSupplier;
+import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.offsetsync.StoredTail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
@@ -30,6 +35,11 @@ final class InMemorySyncs {
     private final Map<TopicIdPartition, Progress> progress = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, Map<Long, Long>> appends = new ConcurrentHashMap<>();
 
+    private final Map<TopicIdPartition, StoredTail> tails = new ConcurrentHashMap<>();
+
+    /** Decides whether a tail is stored. Otherwise the previous one remains, as after a crash. */
+    BooleanSupplier storesTail = () -> true;
+
     /** Returns the recorded origin offsets by copy offset. */
     Map<Long, Long> getAppends(TopicIdPartition partition) {
         return appends.computeIfAbsent(partition, unused -> new ConcurrentHashMap<>());
@@ -37,15 +47,23 @@ final class InMemorySyncs {
 
     void discardProgress() {
         progress.clear();
+        tails.clear();
     }
 
     SyncRecorder createRecorder(LogReader reader) {
-        return (partition, fenceOffset, fenceLeaderEpoch, copiedEndOffset, onOpen) -> {
+        return new SyncRecorder() {
+            @Override
+            public void findStoredTail(TopicIdPartition partition, Consumer<StoredTail> onResult) {
+                onResult.accept(tails.get(partition));
+            }
+
+            @Override
+            public Cancellable open(TopicIdPartition partition, long fenceOffset, int fenceLeaderEpoch, long copiedEndOffset, Consumer<PartitionRecorder> onOpen) {
             Recorder recorder = new Recorder(partition, fenceOffset, onOpen);
             recorder.headerEndOffset = copiedEndOffset;
             recorder.cursor =
                     reader.openCursor(partition, LogPosition.ofOffset(0), IsolationLevel.READ_UNCOMMITTED, recorder);
-            return recorder.cursor;
+            return recorder.cursor;}
         };
     }
 
@@ -54,6 +72,7 @@ final class InMemorySyncs {
         private final Consumer<PartitionRecorder> onOpen;
         private LogCursor cursor;
         private long headerEndOffset;
+private IntFunction<StoredTail> createTail;
         private OriginPosition position;
         private long copyEndOffset;
 
@@ -125,7 +144,15 @@ final class InMemorySyncs {
         }
 
         @Override
+        public void recordLastRecord(long copyOffset, long producerId, short producerEpoch, RecordFingerprint record) {
+            createTail = leaderEpoch -> new StoredTail(new LogPosition(leaderEpoch, copyOffset + 1), producerId, producerEpoch, record);
+        }
+
+        @Override
         public void recordCopyEnd(long endOffset, int localLeaderEpoch) {
+            if (createTail != null && storesTail.getAsBoolean()) {
+                tails.put(partition, createTail.apply(localLeaderEpoch));
+            }
             assertThat(endOffset).isGreaterThanOrEqualTo(copyEndOffset);
             copyEndOffset = endOffset;
         }

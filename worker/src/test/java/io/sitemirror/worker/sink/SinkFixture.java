@@ -44,6 +44,7 @@ final class SinkFixture {
     final SimulatedCluster cluster;
     UnaryOperator<SinkContext> contextDecorator = UnaryOperator.identity();
     Function<Scheduler, OriginFeed> feedFactory = origin::createFeed;
+    UnaryOperator<LogReader> readerDecorator = UnaryOperator.identity();
     private final int shardCount;
     private int partitionCount;
     private int workerCount;
@@ -80,8 +81,8 @@ final class SinkFixture {
                 process,
                 cluster.createProduceClient(process),
                 cluster.createTransactionClient(process),
-                reader,
                 feedFactory.apply(process),
+                readerDecorator.apply(reader),
                 syncs.createRecorder(reader),
                 membership,
                 problems);

@@ -43,6 +43,10 @@ final class SinkSimulation {
                             new ShardId(InMemoryOrigin.SITE, 0).getTransactionalId(),
                             MarkerWriter.FIRST_RESERVED_EPOCH - random.nextInt(4));
         }
+        // A generator of its own leaves the faults of each seed as they are.
+        Random tailRandom = new Random(new SplittableRandom(~seed).nextLong());
+        double storedTailProbability = List.of(0.0, 0.2, 0.9).get(tailRandom.nextInt(3));
+        fixture.syncs.storesTail = () -> tailRandom.nextDouble() < storedTailProbability;
         customizer.accept(fixture);
         workers.addAll(List.of(fixture.startOwner(), fixture.startWorker(), fixture.startWorker()));
     }

@@ -1,5 +1,13 @@
 package io.sitemirror.worker.sink;
 
+import org.apache.kafka.common.IsolationLevel;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.testing.ForwardingLogReader;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +59,31 @@ class SinkTaskTest extends SinkScenario {
         copyRecords(30);
 
         assertThat(fixture.problems.getProblems()).isEmpty();
+    }
+
+    @Test
+    void keepsItsEpochIfANewLeaderStartsWithALowerHighWatermark() {
+        Set<TopicIdPartition> laggingPartitions = new HashSet<>();
+        fixture.readerDecorator = reader -> new ForwardingLogReader(reader) {
+            @Override
+            public LogCursor openCursor(TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
+                LogCursor cursor = super.openCursor(partition, position, isolation, listener);
+                if (laggingPartitions.remove(partition)) {
+                    cursor.pause();
+                    fixture.simulation.execute(() -> listener.onChunk(new LogChunk(List.of(), position, 0, position.offset(), position.offset())));
+                }
+                return cursor;
+            }
+        };
+        fixture.startOwner();
+        copyRecords(2);
+
+        laggingPartitions.add(new TopicIdPartition(fixture.getLog(0).getTopicId(), 0, SinkFixture.COPY));
+        fixture.getLog(0).electLeader();
+        copyRecords(2);
+
+        assertThat(laggingPartitions).isEmpty();
+        assertThat(fixture.getLog(0).getBatches(0, 100)).filteredOn(LogBatch::isMarker).hasSize(1);
     }
 
     @Test

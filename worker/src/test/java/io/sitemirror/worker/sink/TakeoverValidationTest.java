@@ -1,5 +1,12 @@
 package io.sitemirror.worker.sink;
 
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicIdPartition;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.testing.ForwardingLogReader;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
@@ -82,6 +89,29 @@ class TakeoverValidationTest {
         copyAndCrash(1, backfill);
 
         assertThat(getCopiedOffsets()).endsWith(2L, 3L).doesNotHaveDuplicates();
+        assertThat(fixture.problems.getProblems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsOnlyWhatFollowsTheStoredTail(boolean backfill) {
+        copyAndCrash(3, backfill);
+        long storedEndOffset = log.getEndOffset();
+        fixture.syncs.storesTail = () -> false;
+        copyAndCrash(2, backfill);
+        List<Long> readOffsets = new ArrayList<>();
+        fixture.readerDecorator = reader -> new ForwardingLogReader(reader) {
+            @Override
+            public LogCursor openCursor(TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
+                readOffsets.add(position.offset());
+                return super.openCursor(partition, position, isolation, listener);
+            }
+        };
+
+        copyAndCrash(1, backfill);
+
+        assertThat(readOffsets).startsWith(storedEndOffset).isSorted();
+        fixture.assertCopiesComplete();
         assertThat(fixture.problems.getProblems()).isEmpty();
     }
 

@@ -1,0 +1,11 @@
+package io.sitemirror.worker.offsetsync;
+
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.feed.RecordFingerprint;
+
+/**
+ * The last copied record according to the offset syncs. It spares a takeover the read of that record's batch.
+ *
+ * @param end follows the record. The log still has the record if a fetch at this position reports no divergence.
+ */
+public record StoredTail(LogPosition end, long producerId, short producerEpoch, RecordFingerprint lastRecord) {}
