@@ -197,6 +197,11 @@ public final class BrokerClient {
         metadata.takeListenersToNotify().forEach(callbackExecutor::execute);
     }
 
+    /** Returns whether no request is queued, and at least {@code minCount} are in flight. */
+    boolean isOnlyAwaitingResponses(int minCount) {
+        return sendQueues.isEmpty() && client.inFlightRequestCount() >= minCount;
+    }
+
     void wakeUp() {
         client.wakeup();
     }

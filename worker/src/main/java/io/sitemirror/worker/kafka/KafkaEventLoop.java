@@ -19,6 +19,8 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
     private static final long MAX_POLL_TIMEOUT_NANOS = StallMonitor.CHECK_INTERVAL_MS * 1_000_000;
     private static final int MAX_TASKS_PER_POLL = 256;
     private static final long READ_COALESCING_NANOS = 500_000;
+    private static final long RESPONSE_COALESCING_NANOS = 1_000_000;
+    private static final int MIN_COALESCED_RESPONSE_COUNT = 8;
     private static final long CLOSE_TIMEOUT_MS = 5_000;
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -28,6 +30,7 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
     private volatile boolean polling;
     private boolean running = true;
     private int emptyPollCount;
+    private long coalescingEndNanos = System.nanoTime();
 
     KafkaEventLoop(String name, Map<String, Object> clientProperties, ResponsiveBrokers responsiveBrokers) {
         brokerClient = new BrokerClient(clientProperties, responsiveBrokers, tasks::add);
@@ -79,7 +82,8 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
                 while (timers.getNextDeadlineNanos() <= nowNanos) {
                     timers.runNext();
                 }
-                // Set before reading the queue, so that a concurrent execute() is either seen or wakes the selector.
+                coalesceResponses();
+// Set before reading the queue, so that a concurrent execute() is either seen or wakes the selector.
                 polling = true;
                 brokerClient.poll(tasks.isEmpty() && running ? getPollTimeoutMs() : 0);
                 polling = false;
@@ -87,6 +91,14 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
             }
         } finally {
             brokerClient.close();
+        }
+    }
+
+    /** Each poll visits every connection, so while many responses are due, an idle thread wakes only once per interval. */
+    private void coalesceResponses() {
+        if (tasks.isEmpty() && brokerClient.isOnlyAwaitingResponses(MIN_COALESCED_RESPONSE_COUNT)) {
+            LockSupport.parkNanos(coalescingEndNanos - getNanoTime());
+            coalescingEndNanos = getNanoTime() + RESPONSE_COALESCING_NANOS;
         }
     }
 

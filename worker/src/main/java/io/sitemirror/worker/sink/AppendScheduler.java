@@ -1,45 +1,70 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.runtime.Cancellable;
-import io.sitemirror.worker.runtime.Scheduler;
-import java.time.Duration;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
+import java.time.Duration;
+import io.sitemirror.worker.kafka.produce.ProduceClient;
+import io.sitemirror.worker.runtime.Scheduler;
 
-/** Lets partitions append at the same instant, so that their batches share produce requests. */
+/**
+ * Lets partitions append at the same instant, so that their batches share produce requests. A round costs one request per
+ * broker, so rounds are further apart in a large cluster; see {@code journal/produce-batching.md}.
+ */
 final class AppendScheduler {
-    /** The minimum time between rounds; see {@code journal/produce-batching.md}. */
-    private static final Duration ROUND_INTERVAL = Duration.ofMillis(2);
-    /** A round starts early once this many bytes wait, because a larger request saves nothing more. */
-    private static final long FULL_ROUND_SIZE = 256 * 1024;
+    private static final long MIN_ROUND_INTERVAL_NANOS = 2_000_000;
+    /** Limits a worker to 2,000 requests per second for small batches. */
+    private static final long INTERVAL_PER_REQUEST_NANOS = 500_000;
+    /** Large batches do not wait for the round once they add up to this size, because a larger request saves nothing more. */
+    private static final long FULL_BULK_SIZE = 256 * 1024;
 
     private final ArrayDeque<Runnable> appends = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> bulkAppends = new ArrayDeque<>();
+    private final IntSet brokerIds = new IntOpenHashSet();
     private final Scheduler scheduler;
-    private Cancellable timer = () -> {};
+    private boolean roundScheduled;
     private long nextRoundNanos;
-    private long waitingSize;
+    private long bulkSize;
 
     AppendScheduler(Scheduler scheduler) {
         this.scheduler = scheduler;
         nextRoundNanos = scheduler.getNanoTime();
     }
 
-    /** Runs {@code append}, which has about {@code size} bytes to send, in the next round. */
-    void scheduleAppend(Runnable append, long size) {
-        boolean becomesFull = waitingSize < FULL_ROUND_SIZE && waitingSize + size >= FULL_ROUND_SIZE;
-        if (appends.isEmpty() || becomesFull) {
-            long delayNanos = becomesFull ? 0 : Math.max(0, nextRoundNanos - scheduler.getNanoTime());
-            timer.cancel();
-            timer = scheduler.schedule(Duration.ofNanos(delayNanos), this::runRound);
+    /** Runs {@code append}, which has about {@code size} bytes to send to {@code brokerId}, by the next round. */
+    void scheduleAppend(Runnable append, int brokerId, long size) {
+        if (!roundScheduled) {
+            roundScheduled = true;
+            scheduler.schedule(Duration.ofNanos(Math.max(0, nextRoundNanos - scheduler.getNanoTime())), this::runRound);
         }
-        appends.add(append);
-        waitingSize += size;
+        if (size < ProduceClient.MIN_BULK_BATCH_SIZE) {
+            appends.add(append);
+            brokerIds.add(brokerId);
+            return;
+        }
+        if (bulkSize < FULL_BULK_SIZE && bulkSize + size >= FULL_BULK_SIZE) {
+            scheduler.schedule(Duration.ZERO, this::runBulkAppends);
+        }
+        bulkAppends.add(append);
+        bulkSize += size;
     }
 
     private void runRound() {
-        nextRoundNanos = scheduler.getNanoTime() + ROUND_INTERVAL.toNanos();
-        waitingSize = 0;
-        while (!appends.isEmpty()) {
-            appends.remove().run();
+        nextRoundNanos = scheduler.getNanoTime() + Math.max(MIN_ROUND_INTERVAL_NANOS, brokerIds.size() * INTERVAL_PER_REQUEST_NANOS);
+        brokerIds.clear();
+        roundScheduled = false;
+        runAppends(appends);
+        runBulkAppends();
+    }
+
+    private void runBulkAppends() {
+        bulkSize = 0;
+        runAppends(bulkAppends);
+    }
+
+    private static void runAppends(ArrayDeque<Runnable> queue) {
+        while (!queue.isEmpty()) {
+            queue.remove().run();
         }
     }
 }

@@ -347,7 +347,7 @@ fence.tail().recordLastRecord(recorder);
             current.log().verifyLog();
         } else if (queue.advanceToRecords(current.recorder())) {
             state = State.SCHEDULED;
-            appendScheduler.scheduleAppend(this::appendBatch, queue.getSize());
+            appendScheduler.scheduleAppend(this::appendBatch, appender.getLeaderId(), queue.getSize());
         } else if (divergence != null) {
             searchCommonHistory(divergence);
         } else {

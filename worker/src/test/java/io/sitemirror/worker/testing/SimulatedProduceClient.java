@@ -34,6 +34,11 @@ final class SimulatedProduceClient implements ProduceClient {
             }
 
             @Override
+        public int getLeaderId() {
+            return 0;
+        }
+
+        @Override
             public int getLeaderEpoch() {
                 if (!cluster.areLeaderEpochsFrozen()) {
                     cachedEpoch = findCurrentEpoch();

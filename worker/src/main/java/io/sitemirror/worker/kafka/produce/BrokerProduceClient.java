@@ -27,8 +27,7 @@ public final class BrokerProduceClient implements ProduceClient {
     private static final long DEFAULT_PRODUCER_EXPIRATION_MS =
             Duration.ofDays(1).toMillis();
 
-    /** Batches of at least this size have their own connections, so that a backlog does not delay live records. */
-    private static final int MIN_BULK_BATCH_SIZE = 32 << 10;
+    
 
     private record QueueKey(int brokerId, boolean bulk) {}
 
@@ -108,6 +107,12 @@ public final class BrokerProduceClient implements ProduceClient {
         @Override
         public TopicIdPartition getPartition() {
             return partition;
+        }
+
+        @Override
+        public int getLeaderId() {
+            refreshState();
+            return leaderId;
         }
 
         @Override

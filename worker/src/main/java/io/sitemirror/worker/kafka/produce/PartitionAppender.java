@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 public interface PartitionAppender {
     TopicIdPartition getPartition();
 
+    /** Returns the leader's broker ID in the cached metadata, or -1. */
+    int getLeaderId();
+
     /** Returns the leader epoch in the cached metadata, or -1. It changes when the log may have been truncated. */
     int getLeaderEpoch();
 

@@ -1,0 +1,40 @@
+package io.sitemirror.worker.sink;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
+import java.time.Duration;
+import io.sitemirror.worker.testing.ManualScheduler;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class AppendSchedulerTest {
+    private final ManualScheduler clock = new ManualScheduler();
+    private final AppendScheduler scheduler = new AppendScheduler(clock);
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "40, 20"})
+    void boundsRequestRateAndDelayOfSmallBatchesDuringABacklog(int brokerCount, long maxDelayMs) {
+        Set<List<Long>> requests = new HashSet<>();
+        List<Long> delaysNanos = new ArrayList<>();
+        List<Long> bulkDelaysNanos = new ArrayList<>();
+
+        for (int index = 0; index < 10_000; index++) {
+            int brokerId = index % brokerCount;
+            long startNanos = clock.getNanoTime();
+            scheduler.scheduleAppend(() -> {
+                requests.add(List.of(clock.getNanoTime(), (long) brokerId));
+                delaysNanos.add(clock.getNanoTime() - startNanos);
+            }, brokerId, 1_000);
+            scheduler.scheduleAppend(() -> bulkDelaysNanos.add(clock.getNanoTime() - startNanos), brokerId, 500_000);
+            clock.advanceTime(Duration.ofNanos(100_000));
+        }
+        clock.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(requests).hasSizeLessThanOrEqualTo(2_000 + 2 * brokerCount);
+        assertThat(delaysNanos).hasSize(10_000).allMatch(delayNanos -> delayNanos <= maxDelayMs * 1_000_000);
+        assertThat(bulkDelaysNanos).hasSize(10_000).allMatch(delayNanos -> delayNanos == 0);
+    }
+}
