@@ -83,9 +83,16 @@ final class BatchingSyncRecorder implements SyncRecorder {
 
     private void writeProgress() {
         List<Map.Entry<CopyId, SyncProgress>> entries = new ArrayList<>(changedPartitions.size());
+        List<OpenPartition> snapshotPartitions = new ArrayList<>();
         for (OpenPartition partition : changedPartitions) {
             entries.add(Map.entry(partition.copy, partition.takeProgress()));
+            if (!partition.snapshotScheduled) {
+                partition.snapshotScheduled = true;
+                snapshotPartitions.add(partition);
+            }
         }
+        // With one timer, the snapshots share a request.
+        scheduler.schedule(SNAPSHOT_INTERVAL.minus(PROGRESS_INTERVAL), () -> snapshotPartitions.forEach(OpenPartition::writeScheduledSnapshot));
         changedPartitions.clear();
         store.writeProgress(entries);
     }
@@ -99,7 +106,8 @@ final class BatchingSyncRecorder implements SyncRecorder {
         private long sequence;
         private long reportedEndOffset;
         private boolean progressPending;
-        private @Nullable Cancellable snapshotTimer;
+        private boolean snapshotOutdated;
+private boolean snapshotScheduled;
 
         OpenPartition(CopyId copy, int fenceLeaderEpoch, long fenceOffset, OffsetMapBuilder builder) {
             this.copy = copy;
@@ -170,8 +178,8 @@ final class BatchingSyncRecorder implements SyncRecorder {
 
         @Override
         public void close() {
-            if (snapshotTimer != null) {
-                OffsetMap map = writeSnapshot();
+            if (snapshotOutdated) {
+OffsetMap map = writeSnapshot();
                 closedMaps.put(copy, map);
                 scheduler.schedule(SNAPSHOT_INTERVAL, () -> closedMaps.remove(copy, map));
             }
@@ -185,9 +193,7 @@ final class BatchingSyncRecorder implements SyncRecorder {
                 }
                 changedPartitions.add(this);
             }
-            if (snapshotTimer == null) {
-                snapshotTimer = scheduler.schedule(SNAPSHOT_INTERVAL, this::writeSnapshot);
-            }
+            snapshotOutdated = true;
         }
 
         private SyncProgress takeProgress() {
@@ -197,11 +203,15 @@ final class BatchingSyncRecorder implements SyncRecorder {
             return progress;
         }
 
-        private OffsetMap writeSnapshot() {
-            if (snapshotTimer != null) {
-                snapshotTimer.cancel();
-                snapshotTimer = null;
+        private void writeScheduledSnapshot() {
+            snapshotScheduled = false;
+            if (snapshotOutdated) {
+                writeSnapshot();
             }
+        }
+
+        private OffsetMap writeSnapshot() {
+            snapshotOutdated = false;
             OffsetMap map = buildNextVersion();
             store.writeSnapshot(copy, map);
             return map;

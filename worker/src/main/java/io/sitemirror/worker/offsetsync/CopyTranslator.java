@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import java.util.function.Supplier;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
@@ -18,8 +19,10 @@ final class CopyTranslator extends PartitionTranslator {
 
     private final HeaderSearch headers;
     private final @Nullable AdoptedPrefix prefix;
-    private Uuid originTopicId;
+    private final Supplier<OffsetMap> storedMapSource;
+private Uuid originTopicId;
     private OffsetMap storedMap;
+private boolean storedMapExtended;
     private UnmappedTail unmappedTail;
     /** The stored version from which {@code search} was derived. */
     private @Nullable SyncVersion validatedVersion;
@@ -33,13 +36,13 @@ final class CopyTranslator extends PartitionTranslator {
             HeaderCache.Budget headerBudget,
             Uuid originTopicId,
             @Nullable AdoptedPrefix prefix,
-            OffsetMap storedMap,
-            OffsetTranslator.ChangeListener changeListener) {
+            Supplier<OffsetMap> storedMapSource, OffsetTranslator.ChangeListener changeListener) {
         super(reader, leaderEpochs, END_LOOKUP_DELAY, changeListener);
         this.headers = new HeaderSearch(reader, log, headerBudget, this::onLookupComplete);
         this.originTopicId = originTopicId;
         this.prefix = prefix;
-        this.storedMap = storedMap;
+        this.storedMapSource = storedMapSource;
+this.storedMap = storedMapSource.get();
         this.unmappedTail = new UnmappedTail(reader, this::onLookupComplete);
     }
 
@@ -50,7 +53,21 @@ final class CopyTranslator extends PartitionTranslator {
         }
     }
 
-    void setStoredMap(OffsetMap map) {
+    void onMapExtended() {
+        storedMapExtended = true;
+        onLookupComplete();
+    }
+
+    @Override
+    void prepareQuery() {
+        if (storedMapExtended) {
+            loadStoredMap();
+        }
+    }
+
+    void loadStoredMap() {
+        storedMapExtended = false;
+        OffsetMap map = storedMapSource.get();
         boolean continues = map.continuesMap(storedMap);
         if (!continues && storedMap.getLastRange() != null && !map.getVersion().hasSameOwner(storedMap.getVersion())) {
             // The header searches hold ranges of the previous owner's map.

@@ -32,11 +32,15 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     /** Discards all that was derived from the log in an earlier leader epoch. */
     void discardDerivedState() {}
 
+    /** Applies the updates that were deferred until the next query. */
+    void prepareQuery() {}
+
     final TopicIdPartition getPartition() {
         return reader.getPartition();
     }
 
     final @Nullable OriginPosition toOrigin(long offset, int leaderEpoch) {
+prepareQuery();
         // An epoch that this partition has not reached was committed by a tool for another cluster's log.
         OriginPosition result = log.isLoaded() && log.checkLeaderEpoch(leaderEpoch)
                 ? findOriginPosition(Math.max(0, offset), leaderEpoch > log.getLeaderEpoch() ? -1 : leaderEpoch)
@@ -46,6 +50,7 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     }
 
     final @Nullable LocalPosition toLocal(OriginPosition position) {
+prepareQuery();
         LocalPosition result = log.isLoaded() ? findLocalPosition(position) : null;
         resultPending |= result == null || result.kind() == LocalPosition.Kind.CLAMPED;
         return result;

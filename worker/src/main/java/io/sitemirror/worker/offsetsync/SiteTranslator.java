@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import java.util.function.Consumer;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.PartitionMaps;
@@ -76,7 +77,10 @@ final class SiteTranslator implements OffsetTranslator {
                     () -> translators.values().forEach(translator -> translator.log.refreshStartOffset()));
         });
         catalog.subscribe(scheduler, this::applyCatalog);
-        index.addListener(copies -> scheduler.execute(() -> applyStoredMaps(copies)));
+        index.addListener((changedCopies, extendedCopies) -> scheduler.execute(() -> {
+            forEachTranslator(changedCopies, CopyTranslator::loadStoredMap);
+            forEachTranslator(extendedCopies, CopyTranslator::onMapExtended);
+        }));
         store.runWhenCaughtUp(scheduler, () -> {
             indexLoaded = true;
             notifyDeferredPartitions();
@@ -148,8 +152,7 @@ final class SiteTranslator implements OffsetTranslator {
                     headerBudget,
                     remoteTopic.origin().topicId(),
                     remoteTopic.adoptedPrefixes().get(partition.partition()),
-                    index.getMap(copy),
-                    onChange);
+                    () -> index.getMap(copy), onChange);
             copyTranslators.put(copy, copyTranslator);
             translator = copyTranslator;
         }
@@ -189,11 +192,11 @@ final class SiteTranslator implements OffsetTranslator {
         notifyDeferredPartitions();
     }
 
-    private void applyStoredMaps(List<CopyId> copies) {
+    private void forEachTranslator(List<CopyId> copies, Consumer<CopyTranslator> action) {
         for (CopyId copy : copies) {
             CopyTranslator translator = copyTranslators.get(copy);
             if (translator != null) {
-                translator.setStoredMap(index.getMap(copy));
+                action.accept(translator);
             }
         }
     }

@@ -19,7 +19,7 @@ import org.apache.kafka.common.Uuid;
 final class SyncCodec {
     private static final byte FORMAT_VERSION = 1;
     private static final int KEY_SIZE = 21;
-    private static final int VALUES_PER_RANGE = 5;
+    
     /** Leaves room for sums of offsets without overflow. */
     private static final long MAX_OFFSET = 1L << 61;
 
@@ -45,7 +45,8 @@ final class SyncCodec {
     static byte[] encodeSnapshot(OffsetMap map) {
         StoredSyncSnapshot.Builder snapshot = StoredSyncSnapshot.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
-                .setProgress(encodeProgress(map.progress()));
+                ;
+encodeProgress(map.progress(), snapshot.getProgressBuilder());
         for (Segment segment : map.segments()) {
             snapshot.addSegments(StoredSyncSegment.newBuilder()
                     .setCopyOffset(segment.copyOffset())
@@ -61,7 +62,7 @@ final class SyncCodec {
     static OffsetMap decodeSnapshot(ByteBuffer value) throws InvalidProtocolBufferException {
         StoredSyncSnapshot snapshot = StoredSyncSnapshot.parseFrom(value.duplicate());
         checkFormatVersion(snapshot.getFormatVersion());
-        SyncProgress progress = decodeProgress(snapshot.getProgress());
+        SyncProgress progress = decodeProgress(new ValueReader(snapshot.getProgress()));
         checkBounds("segment count", snapshot.getSegmentsCount(), 0, OffsetMap.MAX_SEGMENT_COUNT);
         List<Segment> segments = new ArrayList<>();
         long copyOffset = 0;
@@ -81,10 +82,11 @@ final class SyncCodec {
     static byte[] encodeBatch(List<Map.Entry<CopyId, SyncProgress>> entries) {
         Map<Uuid, StoredSyncBatch.Topic.Builder> topics = new LinkedHashMap<>();
         for (Map.Entry<CopyId, SyncProgress> entry : entries) {
-            topics.computeIfAbsent(
+            StoredSyncBatch.Topic.Builder topic = topics.computeIfAbsent(
                             entry.getKey().topicId(),
                             topicId -> StoredSyncBatch.Topic.newBuilder().setTopicId(TopicIds.toProto(topicId)))
-                    .putPartitions(entry.getKey().partition(), encodeProgress(entry.getValue()));
+                    ;
+encodeProgress(entry.getValue(), topic.getPartitionsBuilder().addValues(entry.getKey().partition()));
         }
         StoredSyncBatch.Builder batch = StoredSyncBatch.newBuilder().setFormatVersion(FORMAT_VERSION);
         topics.values().forEach(batch::addTopics);
@@ -97,76 +99,76 @@ final class SyncCodec {
         List<Map.Entry<CopyId, SyncProgress>> entries = new ArrayList<>();
         for (StoredSyncBatch.Topic topic : batch.getTopicsList()) {
             Uuid topicId = TopicIds.fromProto(topic.getTopicId());
-            for (Map.Entry<Integer, StoredSyncProgress> entry :
-                    topic.getPartitionsMap().entrySet()) {
-                entries.add(Map.entry(new CopyId(topicId, entry.getKey()), decodeProgress(entry.getValue())));
+            ValueReader values = new ValueReader(topic.getPartitions());
+            while (values.hasNext()) {
+                entries.add(Map.entry(new CopyId(topicId, (int) values.readNext()), decodeProgress(values)));
             }
         }
         return entries;
     }
 
-    private static StoredSyncProgress encodeProgress(SyncProgress progress) {
+    private static void encodeProgress(SyncProgress progress, StoredSyncProgress.Builder output) {
         long copyOffset = progress.copyEndOffset();
         long originOffset = progress.originEnd().offset();
-        StoredSyncProgress.Builder stored = StoredSyncProgress.newBuilder()
-                .setFenceLeaderEpoch(progress.version().fenceLeaderEpoch())
-                .setFenceOffset(progress.version().fenceOffset())
-                .setSegmentCount(progress.version().segmentCount())
-                .setSequence(progress.version().sequence())
-                .setLocalLeaderEpoch(progress.localLeaderEpoch())
-                .setCopyEndOffset(copyOffset)
-                .setOriginEndLeaderEpoch(progress.originEnd().leaderEpoch())
-                .setOriginEndOffset(originOffset)
-                .setEndsWithLoss(progress.endsWithLoss());
+        output.addValues(progress.version().fenceLeaderEpoch());
+        output.addValues(progress.version().fenceOffset());
+        output.addValues(progress.version().segmentCount());
+        output.addValues(progress.version().sequence());
+        output.addValues(progress.localLeaderEpoch());
+        output.addValues(copyOffset);
+        output.addValues(progress.originEnd().leaderEpoch());
+        output.addValues(originOffset);
+        output.addValues(progress.endsWithLoss() ? 1 : 0);
+        output.addValues(progress.ranges().size());
         for (int index = progress.ranges().size() - 1; index >= 0; index--) {
             OffsetRange range = progress.ranges().get(index);
-            stored.addRanges(copyOffset - range.getCopyEndOffset())
-                    .addRanges(originOffset - range.getOriginEndOffset())
-                    .addRanges(range.recordCount())
-                    .addRanges(range.copyOffset() - range.emptyFromOffset())
-                    .addRanges(range.originLeaderEpoch());
+            output.addValues(copyOffset - range.getCopyEndOffset());
+            output.addValues(originOffset - range.getOriginEndOffset());
+            output.addValues(range.recordCount());
+            output.addValues(range.copyOffset() - range.emptyFromOffset());
+            output.addValues(range.originLeaderEpoch());
             copyOffset = range.copyOffset();
             originOffset = range.originOffset();
         }
         LastRecord last = progress.lastRecord();
+        output.addValues(last == null ? 0 : 1);
         if (last != null) {
-            stored.addLastRecord(last.producerId()).addLastRecord(last.producerEpoch()).addLastRecord(last.timestamp()).addLastRecord(last.checksum());
+            output.addValues(last.producerId());
+            output.addValues(last.producerEpoch());
+            output.addValues(last.timestamp());
+            output.addValues(last.checksum());
         }
-        return stored.build();
     }
 
-    private static SyncProgress decodeProgress(StoredSyncProgress stored) throws InvalidProtocolBufferException {
-        int rangeCount = Math.min(stored.getRangesCount() / VALUES_PER_RANGE, OffsetMap.MAX_RANGE_COUNT);
-        checkBounds("range value count", stored.getRangesCount(), 0, (long) rangeCount * VALUES_PER_RANGE);
-        long copyOffset = checkBounds("copy end offset", stored.getCopyEndOffset(), 0, MAX_OFFSET);
-        long originOffset = checkBounds("origin end offset", stored.getOriginEndOffset(), 0, MAX_OFFSET);
+    private static SyncProgress decodeProgress(ValueReader values) throws InvalidProtocolBufferException {
+        SyncVersion version = new SyncVersion((int) values.readNext(), values.readNext(), values.readNext(), values.readNext());
+        int localLeaderEpoch = (int) values.readNext();
+        long copyEndOffset = values.readBounded("copy end offset", 0, MAX_OFFSET);
+        LogPosition originEnd = new LogPosition((int) values.readNext(), values.readBounded("origin end offset", 0, MAX_OFFSET));
+        boolean endsWithLoss = values.readNext() != 0;
+        List<OffsetRange> ranges = decodeRanges(values, copyEndOffset, originEnd.offset());
+        LastRecord lastRecord = values.readNext() == 0
+                ? null
+                : new LastRecord(values.readNext(), (short) values.readNext(), values.readNext(), (int) values.readNext());
+        return new SyncProgress(version, localLeaderEpoch, copyEndOffset, originEnd, endsWithLoss, ranges, lastRecord);
+    }
+
+    private static List<OffsetRange> decodeRanges(ValueReader values, long copyEndOffset, long originEndOffset) throws InvalidProtocolBufferException {
+        OffsetRange[] ranges = new OffsetRange[(int) values.readBounded("range count", 0, OffsetMap.MAX_RANGE_COUNT)];
+        long copyOffset = copyEndOffset;
+        long originOffset = originEndOffset;
         long emptyCount = 0;
-        int valueIndex = 0;
-        OffsetRange[] ranges = new OffsetRange[rangeCount];
-        for (int index = rangeCount - 1; index >= 0; index--) {
-            copyOffset -= checkBounds("range distance", stored.getRanges(valueIndex++), emptyCount, copyOffset);
-            originOffset = checkBounds("origin offset", originOffset - stored.getRanges(valueIndex++), 0, MAX_OFFSET);
-            long recordCount =
-                    checkBounds("record count", stored.getRanges(valueIndex++), 1, Math.min(copyOffset, originOffset));
+        for (int index = ranges.length - 1; index >= 0; index--) {
+            copyOffset -= values.readBounded("range distance", emptyCount, copyOffset);
+            originOffset = checkBounds("origin offset", originOffset - values.readNext(), 0, MAX_OFFSET);
+            long recordCount = values.readBounded("record count", 1, Math.min(copyOffset, originOffset));
             copyOffset -= recordCount;
             originOffset -= recordCount;
-            emptyCount = checkBounds("empty offset count", stored.getRanges(valueIndex++), 0, copyOffset);
-            int leaderEpoch = (int) checkBounds("leader epoch", stored.getRanges(valueIndex++), -1, Integer.MAX_VALUE);
-            ranges[index] =
-                    new OffsetRange(copyOffset - emptyCount, copyOffset, originOffset, recordCount, leaderEpoch);
+            emptyCount = values.readBounded("empty offset count", 0, copyOffset);
+            int leaderEpoch = (int) values.readBounded("leader epoch", -1, Integer.MAX_VALUE);
+            ranges[index] = new OffsetRange(copyOffset - emptyCount, copyOffset, originOffset, recordCount, leaderEpoch);
         }
-        return new SyncProgress(
-                new SyncVersion(
-                        stored.getFenceLeaderEpoch(),
-                        stored.getFenceOffset(),
-                        stored.getSegmentCount(),
-                        stored.getSequence()),
-                stored.getLocalLeaderEpoch(),
-                stored.getCopyEndOffset(),
-                new LogPosition(stored.getOriginEndLeaderEpoch(), stored.getOriginEndOffset()),
-                stored.getEndsWithLoss(),
-                List.of(ranges),
-                stored.getLastRecordCount() < 4 ? null : new LastRecord(stored.getLastRecord(0), (short) stored.getLastRecord(1), stored.getLastRecord(2), (int) stored.getLastRecord(3)));
+        return List.of(ranges);
     }
 
     private static void checkFormatVersion(int version) throws InvalidProtocolBufferException {
@@ -178,5 +180,28 @@ final class SyncCodec {
             throw new InvalidProtocolBufferException("%s is %d, expected %d to %d".formatted(name, value, min, max));
         }
         return value;
+    }
+
+    /** Reads a repeated field without boxing. */
+    private static final class ValueReader {
+        private final StoredSyncProgress stored;
+        private int index;
+
+        ValueReader(StoredSyncProgress stored) {
+            this.stored = stored;
+        }
+
+        boolean hasNext() {
+            return index < stored.getValuesCount();
+        }
+
+        long readNext() throws InvalidProtocolBufferException {
+            checkBounds("value index", index, 0, stored.getValuesCount() - 1L);
+            return stored.getValues(index++);
+        }
+
+        long readBounded(String name, long min, long max) throws InvalidProtocolBufferException {
+            return checkBounds(name, readNext(), min, max);
+        }
     }
 }

@@ -1,73 +1,129 @@
 package io.sitemirror.worker.offsetsync;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import org.apache.kafka.common.Uuid;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest stored offset map of each copy. The result depends on versions, not on arrival order, so a zombie's
- * records change nothing. One thread updates the index; {@link #getMap} and {@link #addListener} are thread-safe.
+ * records change nothing. Thread-safe.
+ *
+ * <p>Every worker receives the progress of all copies, and nearly all of it only extends a last range. Such an extension is
+ * applied when the map is next read, and only the first one after a read is reported.
  */
 final class SyncIndex {
-    private final Map<CopyId, OffsetMap> maps = new ConcurrentHashMap<>();
-    private final Map<CopyId, OffsetMap> snapshots = new HashMap<>();
-    /** Progress that was read before the snapshot that it extends. */
-    private final Map<CopyId, SyncProgress> earlyProgress = new HashMap<>();
-
-    private final List<Consumer<List<CopyId>>> listeners = new CopyOnWriteArrayList<>();
-
-    OffsetMap getMap(CopyId copy) {
-        return maps.getOrDefault(copy, OffsetMap.EMPTY);
+    /** Called on the thread that updates the index. */
+    interface Listener {
+        void onUpdate(List<CopyId> changedCopies, List<CopyId> extendedCopies);
     }
 
-    /** Returns the newest snapshot, without later progress. */
-    OffsetMap getSnapshot(CopyId copy) {
-        return snapshots.getOrDefault(copy, OffsetMap.EMPTY);
-    }
+    private static final class CopyState {
+        OffsetMap snapshot = OffsetMap.EMPTY;
+        OffsetMap map = OffsetMap.EMPTY;
+        /** The latest extension, if {@code map} lacks it. */
+        @Nullable SyncProgress extension;
+        /** Progress that was read before the snapshot that it extends. */
+        @Nullable SyncProgress earlyProgress;
 
-    Set<CopyId> getCopies() {
-        return maps.keySet();
-    }
-
-    void addListener(Consumer<List<CopyId>> listener) {
-        listeners.add(listener);
-    }
-
-    void notifyListeners(List<CopyId> changedCopies) {
-        if (!changedCopies.isEmpty()) {
-            listeners.forEach(listener -> listener.accept(changedCopies));
+        OffsetMap getLatestMap() {
+            if (extension != null) {
+                map = map.applyProgress(extension);
+                extension = null;
+            }
+            return map;
         }
-    }
 
-    void applySnapshot(CopyId copy, OffsetMap snapshot) {
-        if (snapshot.isAfter(getSnapshot(copy))) {
-            snapshots.put(copy, snapshot);
-        }
-        if (snapshot.isAfter(getMap(copy))) {
-            maps.put(copy, snapshot);
-            SyncProgress progress = earlyProgress.remove(copy);
-            if (progress != null) {
-                applyProgress(copy, progress);
+        void applyProgress(SyncProgress progress) {
+            map = getLatestMap().applyProgress(progress);
+            if (progress.version().isAfter(map.getVersion()) && (earlyProgress == null || progress.version().isAfter(earlyProgress.version()))) {
+                earlyProgress = progress;
             }
         }
     }
 
-    void applyProgress(CopyId copy, SyncProgress progress) {
-        OffsetMap map = getMap(copy).applyProgress(progress);
-        maps.put(copy, map);
-        if (progress.version().isAfter(map.getVersion())) {
-            earlyProgress.merge(
-                    copy, progress, (held, added) -> held.version().isAfter(added.version()) ? held : added);
+    private final Map<Uuid, Int2ObjectMap<CopyState>> statesByTopicId = new HashMap<>();
+    private final List<Listener> listeners = new ArrayList<>();
+    private List<CopyId> changedCopies = new ArrayList<>();
+    private List<CopyId> extendedCopies = new ArrayList<>();
+
+    synchronized OffsetMap getMap(CopyId copy) {
+        CopyState state = findState(copy);
+        return state == null ? OffsetMap.EMPTY : state.getLatestMap();
+    }
+
+    /** Returns the newest snapshot, without later progress. */
+    synchronized OffsetMap getSnapshot(CopyId copy) {
+        CopyState state = findState(copy);
+        return state == null ? OffsetMap.EMPTY : state.snapshot;
+    }
+
+    synchronized List<CopyId> getCopies() {
+        List<CopyId> copies = new ArrayList<>();
+        statesByTopicId.forEach((topicId, states) -> states.keySet().forEach(partition -> copies.add(new CopyId(topicId, partition))));
+        return copies;
+    }
+
+    synchronized void addListener(Listener listener) {
+        listeners.add(listener);
+    }
+
+    /** Reports the updates since the previous call. */
+    synchronized void notifyListeners() {
+        if (!changedCopies.isEmpty() || !extendedCopies.isEmpty()) {
+            listeners.forEach(listener -> listener.onUpdate(changedCopies, extendedCopies));
+            changedCopies = new ArrayList<>();
+            extendedCopies = new ArrayList<>();
         }
     }
 
-    void removeCopy(CopyId copy) {
-        maps.remove(copy);
-        snapshots.remove(copy);
-        earlyProgress.remove(copy);
+    synchronized void applySnapshot(CopyId copy, OffsetMap snapshot) {
+        CopyState state = getOrCreateState(copy);
+        if (snapshot.isAfter(state.snapshot)) {
+            state.snapshot = snapshot;
+        }
+        if (snapshot.isAfter(state.getLatestMap())) {
+            state.map = snapshot;
+            SyncProgress progress = state.earlyProgress;
+            state.earlyProgress = null;
+            if (progress != null) {
+                state.applyProgress(progress);
+            }
+            changedCopies.add(copy);
+        }
+    }
+
+    synchronized void applyProgress(CopyId copy, SyncProgress progress) {
+        CopyState state = getOrCreateState(copy);
+        if (!progress.extendsLastRangeOf(state.extension == null ? state.map.progress() : state.extension)) {
+            state.applyProgress(progress);
+            changedCopies.add(copy);
+            return;
+        }
+        if (state.extension == null) {
+            extendedCopies.add(copy);
+        }
+        state.extension = progress;
+    }
+
+    synchronized void removeCopy(CopyId copy) {
+        statesByTopicId.computeIfPresent(copy.topicId(), (topicId, states) -> {
+            states.remove(copy.partition());
+            return states.isEmpty() ? null : states;
+        });
+        changedCopies.add(copy);
+    }
+
+    private @Nullable CopyState findState(CopyId copy) {
+        return statesByTopicId.getOrDefault(copy.topicId(), Int2ObjectMaps.emptyMap()).get(copy.partition());
+    }
+
+    private CopyState getOrCreateState(CopyId copy) {
+        return statesByTopicId.computeIfAbsent(copy.topicId(), unused -> new Int2ObjectOpenHashMap<>()).computeIfAbsent(copy.partition(), unused -> new CopyState());
     }
 }

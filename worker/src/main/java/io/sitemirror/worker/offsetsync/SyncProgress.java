@@ -19,4 +19,14 @@ record SyncProgress(
         long copyEndOffset,
         LogPosition originEnd,
         boolean endsWithLoss,
-        List<OffsetRange> ranges, @Nullable LastRecord lastRecord) {}
+        List<OffsetRange> ranges, @Nullable LastRecord lastRecord) {
+    /** Returns whether this is a later state of {@code previous} in the same leader epoch and with no new range. */
+    boolean extendsLastRangeOf(SyncProgress previous) {
+        return version.hasSameSegments(previous.version)
+                && version.sequence() > previous.version.sequence()
+                && localLeaderEpoch == previous.localLeaderEpoch
+                && ranges.size() == 1
+                && !previous.ranges.isEmpty()
+                && ranges.get(0).copyOffset() == previous.ranges.get(previous.ranges.size() - 1).copyOffset();
+    }
+}

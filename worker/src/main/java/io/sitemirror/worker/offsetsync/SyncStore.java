@@ -122,7 +122,7 @@ final class SyncStore {
 
     private void applyRecords(int partition, List<LogRecord> records) {
         problems.clear(READ_PROBLEM_KIND, SyncTopic.NAME);
-        List<CopyId> changedCopies = new ArrayList<>();
+        
         for (LogRecord record : records) {
             ByteBuffer key = record.key();
             ByteBuffer value = record.value();
@@ -130,11 +130,11 @@ final class SyncStore {
                 if (partition == SyncTopic.SNAPSHOT_PARTITION && key != null) {
                     CopyId copy = SyncCodec.decodeKey(key);
                     applySnapshot(copy, value == null ? null : SyncCodec.decodeSnapshot(value));
-                    changedCopies.add(copy);
+                    
                 } else if (value != null) {
                     for (Map.Entry<CopyId, SyncProgress> entry : SyncCodec.decodeBatch(value)) {
                         index.applyProgress(entry.getKey(), entry.getValue());
-                        changedCopies.add(entry.getKey());
+                        
                     }
                 }
             } catch (InvalidProtocolBufferException e) {
@@ -145,7 +145,7 @@ final class SyncStore {
                         "Run the same version on all workers of the site, and let no other client write to the topic.");
             }
         }
-        index.notifyListeners(changedCopies);
+        index.notifyListeners();
     }
 
     private void applySnapshot(CopyId copy, @Nullable OffsetMap snapshot) {

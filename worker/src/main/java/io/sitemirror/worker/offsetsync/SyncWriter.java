@@ -1,5 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
@@ -30,7 +32,10 @@ final class SyncWriter {
         this.problems = problems;
     }
 
-    void writeProgress(List<Map.Entry<CopyId, SyncProgress>> entries) {
+    void writeProgress(List<Map.Entry<CopyId, SyncProgress>> unorderedEntries) {
+        // A batch has one message per topic.
+        List<Map.Entry<CopyId, SyncProgress>> entries = new ArrayList<>(unorderedEntries.size());
+        unorderedEntries.stream().collect(Collectors.groupingBy(entry -> entry.getKey().topicId())).values().forEach(entries::addAll);
         for (int index = 0; index < entries.size(); index += MAX_BATCH_ENTRY_COUNT) {
             byte[] batch = SyncCodec.encodeBatch(
                     entries.subList(index, Math.min(entries.size(), index + MAX_BATCH_ENTRY_COUNT)));
