@@ -52,7 +52,8 @@ final class FeedChannel implements ConnectionHandler {
         this.problems = problems;
         subject = site + " " + address;
         stateChangeNanos = scheduler.getNanoTime();
-        connection = new ReconnectingConnection(transport, scheduler, site, () -> address, Service.RECORDS, this);
+        connection = new ReconnectingConnection(
+                transport, new SerialScheduler(scheduler), site, () -> address, Service.RECORDS, this);
         silenceTimer = scheduler.scheduleRepeatedly(SILENCE_CHECK_INTERVAL, this::checkSilence);
     }
 

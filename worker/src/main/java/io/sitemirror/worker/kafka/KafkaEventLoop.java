@@ -17,7 +17,9 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable {
     private static final long MAX_POLL_TIMEOUT_NANOS = StallMonitor.CHECK_INTERVAL_MS * 1_000_000;
-    private static final int MAX_TASKS_PER_POLL = 256;
+    /** Bounds how long a queue of tasks delays timers, requests and responses. */
+    private static final long TASK_NANOS_PER_POLL = 2_000_000;
+
     private static final long READ_COALESCING_NANOS = 500_000;
     private static final long RESPONSE_COALESCING_NANOS = 1_000_000;
     private static final int MIN_COALESCED_RESPONSE_COUNT = 8;
@@ -76,14 +78,17 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
 
     private void run() {
         try {
+            long timerNanos = 0;
             while (running) {
-                runTasks();
+                // Busy timers leave the tasks at least half of the time.
+                runTasks(Math.max(TASK_NANOS_PER_POLL, timerNanos));
                 long nowNanos = getNanoTime();
                 while (timers.getNextDeadlineNanos() <= nowNanos) {
                     timers.runNext();
                 }
+                timerNanos = getNanoTime() - nowNanos;
                 coalesceResponses();
-// Set before reading the queue, so that a concurrent execute() is either seen or wakes the selector.
+                // Set before reading the queue, so that a concurrent execute() is either seen or wakes the selector.
                 polling = true;
                 brokerClient.poll(tasks.isEmpty() && running ? getPollTimeoutMs() : 0);
                 polling = false;
@@ -113,8 +118,9 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
         }
     }
 
-    private void runTasks() {
-        for (int taskCount = 0; taskCount < MAX_TASKS_PER_POLL; taskCount++) {
+    private void runTasks(long maxNanos) {
+        long startNanos = getNanoTime();
+        while (getNanoTime() - startNanos < maxNanos) {
             Runnable task = tasks.poll();
             if (task == null) {
                 return;

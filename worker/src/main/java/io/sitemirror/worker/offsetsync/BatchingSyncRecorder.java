@@ -1,7 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
-import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -92,7 +92,9 @@ final class BatchingSyncRecorder implements SyncRecorder {
             }
         }
         // With one timer, the snapshots share a request.
-        scheduler.schedule(SNAPSHOT_INTERVAL.minus(PROGRESS_INTERVAL), () -> snapshotPartitions.forEach(OpenPartition::writeScheduledSnapshot));
+        scheduler.schedule(
+                SNAPSHOT_INTERVAL.minus(PROGRESS_INTERVAL),
+                () -> snapshotPartitions.forEach(OpenPartition::writeScheduledSnapshot));
         changedPartitions.clear();
         store.writeProgress(entries);
     }
@@ -107,7 +109,7 @@ final class BatchingSyncRecorder implements SyncRecorder {
         private long reportedEndOffset;
         private boolean progressPending;
         private boolean snapshotOutdated;
-private boolean snapshotScheduled;
+        private boolean snapshotScheduled;
 
         OpenPartition(CopyId copy, int fenceLeaderEpoch, long fenceOffset, OffsetMapBuilder builder) {
             this.copy = copy;
@@ -153,7 +155,8 @@ private boolean snapshotScheduled;
 
         @Override
         public void recordLastRecord(long copyOffset, long producerId, short producerEpoch, RecordFingerprint record) {
-            builder.setLastRecord(copyOffset, new LastRecord(producerId, producerEpoch, record.timestamp(), record.checksum()));
+            builder.setLastRecord(
+                    copyOffset, new LastRecord(producerId, producerEpoch, record.timestamp(), record.checksum()));
         }
 
         @Override
@@ -179,7 +182,7 @@ private boolean snapshotScheduled;
         @Override
         public void close() {
             if (snapshotOutdated) {
-OffsetMap map = writeSnapshot();
+                OffsetMap map = writeSnapshot();
                 closedMaps.put(copy, map);
                 scheduler.schedule(SNAPSHOT_INTERVAL, () -> closedMaps.remove(copy, map));
             }

@@ -1,11 +1,11 @@
 package io.sitemirror.worker.offsetsync;
 
-import java.util.function.Supplier;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +20,9 @@ final class CopyTranslator extends PartitionTranslator {
     private final HeaderSearch headers;
     private final @Nullable AdoptedPrefix prefix;
     private final Supplier<OffsetMap> storedMapSource;
-private Uuid originTopicId;
+    private Uuid originTopicId;
     private OffsetMap storedMap;
-private boolean storedMapExtended;
+    private boolean storedMapExtended;
     private UnmappedTail unmappedTail;
     /** The stored version from which {@code search} was derived. */
     private @Nullable SyncVersion validatedVersion;
@@ -36,13 +36,14 @@ private boolean storedMapExtended;
             HeaderCache.Budget headerBudget,
             Uuid originTopicId,
             @Nullable AdoptedPrefix prefix,
-            Supplier<OffsetMap> storedMapSource, OffsetTranslator.ChangeListener changeListener) {
+            Supplier<OffsetMap> storedMapSource,
+            OffsetTranslator.ChangeListener changeListener) {
         super(reader, leaderEpochs, END_LOOKUP_DELAY, changeListener);
         this.headers = new HeaderSearch(reader, log, headerBudget, this::onLookupComplete);
         this.originTopicId = originTopicId;
         this.prefix = prefix;
         this.storedMapSource = storedMapSource;
-this.storedMap = storedMapSource.get();
+        this.storedMap = storedMapSource.get();
         this.unmappedTail = new UnmappedTail(reader, this::onLookupComplete);
     }
 

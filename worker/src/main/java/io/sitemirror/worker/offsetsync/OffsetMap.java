@@ -1,8 +1,8 @@
 package io.sitemirror.worker.offsetsync;
 
-import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,6 +199,8 @@ record OffsetMap(List<Segment> segments, SyncProgress progress) {
                 progress.localLeaderEpoch(),
                 progress.copyEndOffset(),
                 progress.originEnd(),
-                progress.endsWithLoss(), ranges, progress.lastRecord());
+                progress.endsWithLoss(),
+                ranges,
+                progress.lastRecord());
     }
 }

@@ -149,7 +149,8 @@ final class OffsetMapBuilder {
                         copyEndOffset,
                         new LogPosition(originEndLeaderEpoch, originEndOffset),
                         endsWithLoss,
-                        ranges.getRanges(), lastRecord));
+                        ranges.getRanges(),
+                        lastRecord));
     }
 
     private Uuid getOriginTopicId() {

@@ -1,7 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
-import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -40,7 +40,7 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     }
 
     final @Nullable OriginPosition toOrigin(long offset, int leaderEpoch) {
-prepareQuery();
+        prepareQuery();
         // An epoch that this partition has not reached was committed by a tool for another cluster's log.
         OriginPosition result = log.isLoaded() && log.checkLeaderEpoch(leaderEpoch)
                 ? findOriginPosition(Math.max(0, offset), leaderEpoch > log.getLeaderEpoch() ? -1 : leaderEpoch)
@@ -50,7 +50,7 @@ prepareQuery();
     }
 
     final @Nullable LocalPosition toLocal(OriginPosition position) {
-prepareQuery();
+        prepareQuery();
         LocalPosition result = log.isLoaded() ? findLocalPosition(position) : null;
         resultPending |= result == null || result.kind() == LocalPosition.Kind.CLAMPED;
         return result;

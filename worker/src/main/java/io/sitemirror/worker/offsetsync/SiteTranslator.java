@@ -1,6 +1,5 @@
 package io.sitemirror.worker.offsetsync;
 
-import java.util.function.Consumer;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.PartitionMaps;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -152,7 +152,8 @@ final class SiteTranslator implements OffsetTranslator {
                     headerBudget,
                     remoteTopic.origin().topicId(),
                     remoteTopic.adoptedPrefixes().get(partition.partition()),
-                    () -> index.getMap(copy), onChange);
+                    () -> index.getMap(copy),
+                    onChange);
             copyTranslators.put(copy, copyTranslator);
             translator = copyTranslator;
         }

@@ -1,7 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
-import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 
 /**
  * The last copied record according to the offset syncs. It spares a takeover the read of that record's batch.

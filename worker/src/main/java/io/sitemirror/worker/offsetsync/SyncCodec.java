@@ -19,7 +19,7 @@ import org.apache.kafka.common.Uuid;
 final class SyncCodec {
     private static final byte FORMAT_VERSION = 1;
     private static final int KEY_SIZE = 21;
-    
+
     /** Leaves room for sums of offsets without overflow. */
     private static final long MAX_OFFSET = 1L << 61;
 
@@ -43,10 +43,8 @@ final class SyncCodec {
     }
 
     static byte[] encodeSnapshot(OffsetMap map) {
-        StoredSyncSnapshot.Builder snapshot = StoredSyncSnapshot.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
-                ;
-encodeProgress(map.progress(), snapshot.getProgressBuilder());
+        StoredSyncSnapshot.Builder snapshot = StoredSyncSnapshot.newBuilder().setFormatVersion(FORMAT_VERSION);
+        encodeProgress(map.progress(), snapshot.getProgressBuilder());
         for (Segment segment : map.segments()) {
             snapshot.addSegments(StoredSyncSegment.newBuilder()
                     .setCopyOffset(segment.copyOffset())
@@ -83,10 +81,11 @@ encodeProgress(map.progress(), snapshot.getProgressBuilder());
         Map<Uuid, StoredSyncBatch.Topic.Builder> topics = new LinkedHashMap<>();
         for (Map.Entry<CopyId, SyncProgress> entry : entries) {
             StoredSyncBatch.Topic.Builder topic = topics.computeIfAbsent(
-                            entry.getKey().topicId(),
-                            topicId -> StoredSyncBatch.Topic.newBuilder().setTopicId(TopicIds.toProto(topicId)))
-                    ;
-encodeProgress(entry.getValue(), topic.getPartitionsBuilder().addValues(entry.getKey().partition()));
+                    entry.getKey().topicId(),
+                    topicId -> StoredSyncBatch.Topic.newBuilder().setTopicId(TopicIds.toProto(topicId)));
+            encodeProgress(
+                    entry.getValue(),
+                    topic.getPartitionsBuilder().addValues(entry.getKey().partition()));
         }
         StoredSyncBatch.Builder batch = StoredSyncBatch.newBuilder().setFormatVersion(FORMAT_VERSION);
         topics.values().forEach(batch::addTopics);
@@ -141,19 +140,23 @@ encodeProgress(entry.getValue(), topic.getPartitionsBuilder().addValues(entry.ge
     }
 
     private static SyncProgress decodeProgress(ValueReader values) throws InvalidProtocolBufferException {
-        SyncVersion version = new SyncVersion((int) values.readNext(), values.readNext(), values.readNext(), values.readNext());
+        SyncVersion version =
+                new SyncVersion((int) values.readNext(), values.readNext(), values.readNext(), values.readNext());
         int localLeaderEpoch = (int) values.readNext();
         long copyEndOffset = values.readBounded("copy end offset", 0, MAX_OFFSET);
-        LogPosition originEnd = new LogPosition((int) values.readNext(), values.readBounded("origin end offset", 0, MAX_OFFSET));
+        LogPosition originEnd =
+                new LogPosition((int) values.readNext(), values.readBounded("origin end offset", 0, MAX_OFFSET));
         boolean endsWithLoss = values.readNext() != 0;
         List<OffsetRange> ranges = decodeRanges(values, copyEndOffset, originEnd.offset());
         LastRecord lastRecord = values.readNext() == 0
                 ? null
-                : new LastRecord(values.readNext(), (short) values.readNext(), values.readNext(), (int) values.readNext());
+                : new LastRecord(
+                        values.readNext(), (short) values.readNext(), values.readNext(), (int) values.readNext());
         return new SyncProgress(version, localLeaderEpoch, copyEndOffset, originEnd, endsWithLoss, ranges, lastRecord);
     }
 
-    private static List<OffsetRange> decodeRanges(ValueReader values, long copyEndOffset, long originEndOffset) throws InvalidProtocolBufferException {
+    private static List<OffsetRange> decodeRanges(ValueReader values, long copyEndOffset, long originEndOffset)
+            throws InvalidProtocolBufferException {
         OffsetRange[] ranges = new OffsetRange[(int) values.readBounded("range count", 0, OffsetMap.MAX_RANGE_COUNT)];
         long copyOffset = copyEndOffset;
         long originOffset = originEndOffset;
@@ -166,7 +169,8 @@ encodeProgress(entry.getValue(), topic.getPartitionsBuilder().addValues(entry.ge
             originOffset -= recordCount;
             emptyCount = values.readBounded("empty offset count", 0, copyOffset);
             int leaderEpoch = (int) values.readBounded("leader epoch", -1, Integer.MAX_VALUE);
-            ranges[index] = new OffsetRange(copyOffset - emptyCount, copyOffset, originOffset, recordCount, leaderEpoch);
+            ranges[index] =
+                    new OffsetRange(copyOffset - emptyCount, copyOffset, originOffset, recordCount, leaderEpoch);
         }
         return List.of(ranges);
     }

@@ -1,13 +1,13 @@
 package io.sitemirror.worker.offsetsync;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import org.apache.kafka.common.Uuid;
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +27,11 @@ final class SyncIndex {
         OffsetMap snapshot = OffsetMap.EMPTY;
         OffsetMap map = OffsetMap.EMPTY;
         /** The latest extension, if {@code map} lacks it. */
-        @Nullable SyncProgress extension;
+        @Nullable
+        SyncProgress extension;
         /** Progress that was read before the snapshot that it extends. */
-        @Nullable SyncProgress earlyProgress;
+        @Nullable
+        SyncProgress earlyProgress;
 
         OffsetMap getLatestMap() {
             if (extension != null) {
@@ -41,7 +43,8 @@ final class SyncIndex {
 
         void applyProgress(SyncProgress progress) {
             map = getLatestMap().applyProgress(progress);
-            if (progress.version().isAfter(map.getVersion()) && (earlyProgress == null || progress.version().isAfter(earlyProgress.version()))) {
+            if (progress.version().isAfter(map.getVersion())
+                    && (earlyProgress == null || progress.version().isAfter(earlyProgress.version()))) {
                 earlyProgress = progress;
             }
         }
@@ -65,7 +68,8 @@ final class SyncIndex {
 
     synchronized List<CopyId> getCopies() {
         List<CopyId> copies = new ArrayList<>();
-        statesByTopicId.forEach((topicId, states) -> states.keySet().forEach(partition -> copies.add(new CopyId(topicId, partition))));
+        statesByTopicId.forEach(
+                (topicId, states) -> states.keySet().forEach(partition -> copies.add(new CopyId(topicId, partition))));
         return copies;
     }
 
@@ -120,10 +124,14 @@ final class SyncIndex {
     }
 
     private @Nullable CopyState findState(CopyId copy) {
-        return statesByTopicId.getOrDefault(copy.topicId(), Int2ObjectMaps.emptyMap()).get(copy.partition());
+        return statesByTopicId
+                .getOrDefault(copy.topicId(), Int2ObjectMaps.emptyMap())
+                .get(copy.partition());
     }
 
     private CopyState getOrCreateState(CopyId copy) {
-        return statesByTopicId.computeIfAbsent(copy.topicId(), unused -> new Int2ObjectOpenHashMap<>()).computeIfAbsent(copy.partition(), unused -> new CopyState());
+        return statesByTopicId
+                .computeIfAbsent(copy.topicId(), unused -> new Int2ObjectOpenHashMap<>())
+                .computeIfAbsent(copy.partition(), unused -> new CopyState());
     }
 }

@@ -1,8 +1,8 @@
 package io.sitemirror.worker.offsetsync;
 
-import org.jspecify.annotations.Nullable;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of an {@link OffsetMap} that changes with each append.
@@ -19,7 +19,8 @@ record SyncProgress(
         long copyEndOffset,
         LogPosition originEnd,
         boolean endsWithLoss,
-        List<OffsetRange> ranges, @Nullable LastRecord lastRecord) {
+        List<OffsetRange> ranges,
+        @Nullable LastRecord lastRecord) {
     /** Returns whether this is a later state of {@code previous} in the same leader epoch and with no new range. */
     boolean extendsLastRangeOf(SyncProgress previous) {
         return version.hasSameSegments(previous.version)
@@ -27,6 +28,7 @@ record SyncProgress(
                 && localLeaderEpoch == previous.localLeaderEpoch
                 && ranges.size() == 1
                 && !previous.ranges.isEmpty()
-                && ranges.get(0).copyOffset() == previous.ranges.get(previous.ranges.size() - 1).copyOffset();
+                && ranges.get(0).copyOffset()
+                        == previous.ranges.get(previous.ranges.size() - 1).copyOffset();
     }
 }

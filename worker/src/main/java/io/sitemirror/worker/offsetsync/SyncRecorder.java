@@ -1,9 +1,9 @@
 package io.sitemirror.worker.offsetsync;
 
-import org.jspecify.annotations.Nullable;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicIdPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Stores the offset syncs of the copies that a sink writes. All calls and callbacks are on one scheduler. */
 public interface SyncRecorder {

@@ -10,7 +10,6 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +121,7 @@ final class SyncStore {
 
     private void applyRecords(int partition, List<LogRecord> records) {
         problems.clear(READ_PROBLEM_KIND, SyncTopic.NAME);
-        
+
         for (LogRecord record : records) {
             ByteBuffer key = record.key();
             ByteBuffer value = record.value();
@@ -130,11 +129,10 @@ final class SyncStore {
                 if (partition == SyncTopic.SNAPSHOT_PARTITION && key != null) {
                     CopyId copy = SyncCodec.decodeKey(key);
                     applySnapshot(copy, value == null ? null : SyncCodec.decodeSnapshot(value));
-                    
+
                 } else if (value != null) {
                     for (Map.Entry<CopyId, SyncProgress> entry : SyncCodec.decodeBatch(value)) {
                         index.applyProgress(entry.getKey(), entry.getValue());
-                        
                     }
                 }
             } catch (InvalidProtocolBufferException e) {

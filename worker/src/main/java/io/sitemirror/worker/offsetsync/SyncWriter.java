@@ -1,13 +1,13 @@
 package io.sitemirror.worker.offsetsync;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes to the {@link SyncTopic}. Snapshots are retried; lost progress is superseded by the next snapshot. */
@@ -35,7 +35,10 @@ final class SyncWriter {
     void writeProgress(List<Map.Entry<CopyId, SyncProgress>> unorderedEntries) {
         // A batch has one message per topic.
         List<Map.Entry<CopyId, SyncProgress>> entries = new ArrayList<>(unorderedEntries.size());
-        unorderedEntries.stream().collect(Collectors.groupingBy(entry -> entry.getKey().topicId())).values().forEach(entries::addAll);
+        unorderedEntries.stream()
+                .collect(Collectors.groupingBy(entry -> entry.getKey().topicId()))
+                .values()
+                .forEach(entries::addAll);
         for (int index = 0; index < entries.size(); index += MAX_BATCH_ENTRY_COUNT) {
             byte[] batch = SyncCodec.encodeBatch(
                     entries.subList(index, Math.min(entries.size(), index + MAX_BATCH_ENTRY_COUNT)));

@@ -1,11 +1,11 @@
 package io.sitemirror.worker.sink;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayDeque;
-import java.time.Duration;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.runtime.Scheduler;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.time.Duration;
+import java.util.ArrayDeque;
 
 /**
  * Lets partitions append at the same instant, so that their batches share produce requests. A round costs one request per
@@ -50,7 +50,8 @@ final class AppendScheduler {
     }
 
     private void runRound() {
-        nextRoundNanos = scheduler.getNanoTime() + Math.max(MIN_ROUND_INTERVAL_NANOS, brokerIds.size() * INTERVAL_PER_REQUEST_NANOS);
+        nextRoundNanos = scheduler.getNanoTime()
+                + Math.max(MIN_ROUND_INTERVAL_NANOS, brokerIds.size() * INTERVAL_PER_REQUEST_NANOS);
         brokerIds.clear();
         roundScheduled = false;
         runAppends(appends);

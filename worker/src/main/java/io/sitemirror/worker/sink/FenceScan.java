@@ -1,19 +1,17 @@
 package io.sitemirror.worker.sink;
 
-import org.jspecify.annotations.Nullable;
-import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
-import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.kafka.common.IsolationLevel;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fences all earlier generations on one partition.
@@ -104,7 +102,8 @@ final class FenceScan extends LogScan {
 
     @Override
     void onLogEnd(LogChunk chunk) {
-        boolean hasEarlierEntries = storedEndOffset < 0 && startOffset > Math.max(minStartOffset, chunk.logStartOffset());
+        boolean hasEarlierEntries =
+                storedEndOffset < 0 && startOffset > Math.max(minStartOffset, chunk.logStartOffset());
         if (hasEarlierEntries
                 && (tail.isPredecessorUnread() || (backfillIdsFenced && tail.getCopiedEndOffset() == 0))) {
             window *= WINDOW_GROWTH_FACTOR;
@@ -125,8 +124,6 @@ final class FenceScan extends LogScan {
             onFenced.accept(new Result(fenceEnd, List.copyOf(writers), tail, deletedEndOffset));
         }
     }
-
-    
 
     /** A coordinator that lost its log's tail issues epochs again. The marker of an equal epoch fences nobody, and that of a lower one is rejected, after which the coordinator never completes the transaction. */
     private void checkEpochIsUnused(long endOffset) {
@@ -158,8 +155,10 @@ final class FenceScan extends LogScan {
         }
 
         unfencedEndOffset = endOffset;
-        setRead(primaryWriter.requestMarker(scope.appender(),
-            () -> scope.context().syncs().findStoredTail(scope.appender().getPartition(), this::readTail), scope.onError()));
+        setRead(primaryWriter.requestMarker(
+                scope.appender(),
+                () -> scope.context().syncs().findStoredTail(scope.appender().getPartition(), this::readTail),
+                scope.onError()));
     }
 
     private void readTail(@Nullable StoredTail stored) {

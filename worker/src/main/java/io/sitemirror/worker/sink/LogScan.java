@@ -1,15 +1,15 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.kafka.fetch.LogReader;
-import java.util.function.Consumer;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 
@@ -84,7 +84,14 @@ abstract class LogScan implements LogListener, Cancellable {
     }
 
     final void findHighWatermark(Consumer<Long> onResult) {
-        setRead(scope.context().reader().listOffset(scope.appender().getPartition().topicPartition(), LogReader.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED, onResult, scope.onError()));
+        setRead(scope.context()
+                .reader()
+                .listOffset(
+                        scope.appender().getPartition().topicPartition(),
+                        LogReader.LATEST_TIMESTAMP,
+                        IsolationLevel.READ_UNCOMMITTED,
+                        onResult,
+                        scope.onError()));
     }
 
     final void openCursor(LogPosition position) {

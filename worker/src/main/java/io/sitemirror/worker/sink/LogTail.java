@@ -1,13 +1,13 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.offsetsync.PartitionRecorder;
-import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.feed.RecordFingerprint;
-import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.topic.AdoptedPrefix;
@@ -207,9 +207,13 @@ final class PartitionWriter implements FencedLog.Listener {
     @Override
     public void onRecordsAppended(ProduceBatch batch, long baseOffset) {
         PartitionRecorder recorder = getSession().recorder();
-RecordFingerprint lastRecord = queue.acknowledgeRecords(batch.recordCount(), baseOffset, recorder, counters);
-acknowledgedEndOffset = baseOffset + batch.recordCount();
-recorder.recordLastRecord(acknowledgedEndOffset - 1, batch.producer().producerId(), batch.producer().epoch(), lastRecord);
+        RecordFingerprint lastRecord = queue.acknowledgeRecords(batch.recordCount(), baseOffset, recorder, counters);
+        acknowledgedEndOffset = baseOffset + batch.recordCount();
+        recorder.recordLastRecord(
+                acknowledgedEndOffset - 1,
+                batch.producer().producerId(),
+                batch.producer().epoch(),
+                lastRecord);
         progressNanos = context.scheduler().getNanoTime();
         backoffMs = 0;
     }
@@ -273,7 +277,7 @@ recorder.recordLastRecord(acknowledgedEndOffset - 1, batch.producer().producerId
                                     new Session(new FencedLog(scope, fence, fenceStartNanos, problems, this), recorder);
                             misplacedOffset = -1;
                             reportDuplicates(fence, recorder);
-fence.tail().recordLastRecord(recorder);
+                            fence.tail().recordLastRecord(recorder);
                             // At an unchanged position, the record that failed is still the next one.
                             if (queue.seekTo(
                                     recorder.getResumePosition(), fence.tail().getLastRecord())) {

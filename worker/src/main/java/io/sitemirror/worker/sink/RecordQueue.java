@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
@@ -244,7 +243,8 @@ final class RecordQueue implements FeedListener {
     }
 
     /** Records and removes {@code recordCount} leading records, which the copy holds from {@code baseOffset} on, and returns the last. */
-    RecordFingerprint acknowledgeRecords(int recordCount, long baseOffset, PartitionRecorder recorder, FlowCounters counters) {
+    RecordFingerprint acknowledgeRecords(
+            int recordCount, long baseOffset, PartitionRecorder recorder, FlowCounters counters) {
         int acknowledgedCount = 0;
         while (acknowledgedCount < recordCount) {
             RecordBlock block = ((Records) entries.element()).block();
@@ -258,9 +258,9 @@ final class RecordQueue implements FeedListener {
             if (acknowledgedCount == recordCount) {
                 lastCopiedRecord = RecordFingerprint.of(block.nextPosition().topicId(), record);
                 position = lastCopiedRecord.coordinates().getNextPosition();
-}
-}
-return Objects.requireNonNull(lastCopiedRecord);
+            }
+        }
+        return Objects.requireNonNull(lastCopiedRecord);
     }
 
     boolean isEmpty() {

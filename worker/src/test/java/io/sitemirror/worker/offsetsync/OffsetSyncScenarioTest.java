@@ -1,13 +1,13 @@
 package io.sitemirror.worker.offsetsync;
 
-import io.sitemirror.worker.kafka.fetch.LogPosition;
-import io.sitemirror.worker.feed.RecordFingerprint;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
 import io.sitemirror.worker.status.Problem;
@@ -90,7 +90,8 @@ class OffsetSyncScenarioTest {
         recorder.recordLastRecord(10, 7, (short) 3, record);
         recorder.recordCopyEnd(12, 0);
         site.advanceSeconds(1);
-        assertThat(index.getMap(copyId).getStoredTail()).isEqualTo(new StoredTail(new LogPosition(0, 11), 7, (short) 3, record));
+        assertThat(index.getMap(copyId).getStoredTail())
+                .isEqualTo(new StoredTail(new LogPosition(0, 11), 7, (short) 3, record));
 
         recorder.recordAppend(12, 0, 110);
         recorder.recordLastRecord(10, 7, (short) 3, record);

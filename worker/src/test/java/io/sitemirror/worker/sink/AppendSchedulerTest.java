@@ -1,14 +1,15 @@
 package io.sitemirror.worker.sink;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
-import java.time.Duration;
-import io.sitemirror.worker.testing.ManualScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.testing.ManualScheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AppendSchedulerTest {
     private final ManualScheduler clock = new ManualScheduler();
@@ -24,10 +25,13 @@ class AppendSchedulerTest {
         for (int index = 0; index < 10_000; index++) {
             int brokerId = index % brokerCount;
             long startNanos = clock.getNanoTime();
-            scheduler.scheduleAppend(() -> {
-                requests.add(List.of(clock.getNanoTime(), (long) brokerId));
-                delaysNanos.add(clock.getNanoTime() - startNanos);
-            }, brokerId, 1_000);
+            scheduler.scheduleAppend(
+                    () -> {
+                        requests.add(List.of(clock.getNanoTime(), (long) brokerId));
+                        delaysNanos.add(clock.getNanoTime() - startNanos);
+                    },
+                    brokerId,
+                    1_000);
             scheduler.scheduleAppend(() -> bulkDelaysNanos.add(clock.getNanoTime() - startNanos), brokerId, 500_000);
             clock.advanceTime(Duration.ofNanos(100_000));
         }

@@ -1,25 +1,25 @@
 package io.sitemirror.worker.sink;
 
-import java.util.function.IntFunction;
-import java.util.function.BooleanSupplier;
-import io.sitemirror.worker.feed.RecordFingerprint;
-import io.sitemirror.worker.runtime.Cancellable;
-import io.sitemirror.worker.offsetsync.StoredTail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
+import io.sitemirror.worker.runtime.Cancellable;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
@@ -58,12 +58,18 @@ final class InMemorySyncs {
             }
 
             @Override
-            public Cancellable open(TopicIdPartition partition, long fenceOffset, int fenceLeaderEpoch, long copiedEndOffset, Consumer<PartitionRecorder> onOpen) {
-            Recorder recorder = new Recorder(partition, fenceOffset, onOpen);
-            recorder.headerEndOffset = copiedEndOffset;
-            recorder.cursor =
-                    reader.openCursor(partition, LogPosition.ofOffset(0), IsolationLevel.READ_UNCOMMITTED, recorder);
-            return recorder.cursor;}
+            public Cancellable open(
+                    TopicIdPartition partition,
+                    long fenceOffset,
+                    int fenceLeaderEpoch,
+                    long copiedEndOffset,
+                    Consumer<PartitionRecorder> onOpen) {
+                Recorder recorder = new Recorder(partition, fenceOffset, onOpen);
+                recorder.headerEndOffset = copiedEndOffset;
+                recorder.cursor = reader.openCursor(
+                        partition, LogPosition.ofOffset(0), IsolationLevel.READ_UNCOMMITTED, recorder);
+                return recorder.cursor;
+            }
         };
     }
 
@@ -72,7 +78,7 @@ final class InMemorySyncs {
         private final Consumer<PartitionRecorder> onOpen;
         private LogCursor cursor;
         private long headerEndOffset;
-private IntFunction<StoredTail> createTail;
+        private IntFunction<StoredTail> createTail;
         private OriginPosition position;
         private long copyEndOffset;
 
@@ -145,7 +151,8 @@ private IntFunction<StoredTail> createTail;
 
         @Override
         public void recordLastRecord(long copyOffset, long producerId, short producerEpoch, RecordFingerprint record) {
-            createTail = leaderEpoch -> new StoredTail(new LogPosition(leaderEpoch, copyOffset + 1), producerId, producerEpoch, record);
+            createTail = leaderEpoch ->
+                    new StoredTail(new LogPosition(leaderEpoch, copyOffset + 1), producerId, producerEpoch, record);
         }
 
         @Override

@@ -81,8 +81,8 @@ final class SinkFixture {
                 process,
                 cluster.createProduceClient(process),
                 cluster.createTransactionClient(process),
-                feedFactory.apply(process),
                 readerDecorator.apply(reader),
+                feedFactory.apply(process),
                 syncs.createRecorder(reader),
                 membership,
                 problems);

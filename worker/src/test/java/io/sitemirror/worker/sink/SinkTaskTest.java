@@ -1,13 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import org.apache.kafka.common.IsolationLevel;
-import io.sitemirror.worker.kafka.fetch.LogListener;
-import io.sitemirror.worker.kafka.fetch.LogPosition;
-import io.sitemirror.worker.kafka.fetch.LogCursor;
-import io.sitemirror.worker.testing.ForwardingLogReader;
-import io.sitemirror.worker.kafka.fetch.LogChunk;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,18 +7,26 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
 import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.header.Header;
@@ -66,11 +66,13 @@ class SinkTaskTest extends SinkScenario {
         Set<TopicIdPartition> laggingPartitions = new HashSet<>();
         fixture.readerDecorator = reader -> new ForwardingLogReader(reader) {
             @Override
-            public LogCursor openCursor(TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
+            public LogCursor openCursor(
+                    TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
                 LogCursor cursor = super.openCursor(partition, position, isolation, listener);
                 if (laggingPartitions.remove(partition)) {
                     cursor.pause();
-                    fixture.simulation.execute(() -> listener.onChunk(new LogChunk(List.of(), position, 0, position.offset(), position.offset())));
+                    fixture.simulation.execute(() -> listener.onChunk(
+                            new LogChunk(List.of(), position, 0, position.offset(), position.offset())));
                 }
                 return cursor;
             }
@@ -83,7 +85,9 @@ class SinkTaskTest extends SinkScenario {
         copyRecords(2);
 
         assertThat(laggingPartitions).isEmpty();
-        assertThat(fixture.getLog(0).getBatches(0, 100)).filteredOn(LogBatch::isMarker).hasSize(1);
+        assertThat(fixture.getLog(0).getBatches(0, 100))
+                .filteredOn(LogBatch::isMarker)
+                .hasSize(1);
     }
 
     @Test

@@ -1,26 +1,26 @@
 package io.sitemirror.worker.sink;
 
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicIdPartition;
-import io.sitemirror.worker.kafka.fetch.LogListener;
-import io.sitemirror.worker.kafka.fetch.LogPosition;
-import io.sitemirror.worker.kafka.fetch.LogCursor;
-import io.sitemirror.worker.testing.ForwardingLogReader;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.TransactionClient;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
 import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
@@ -102,7 +102,8 @@ class TakeoverValidationTest {
         List<Long> readOffsets = new ArrayList<>();
         fixture.readerDecorator = reader -> new ForwardingLogReader(reader) {
             @Override
-            public LogCursor openCursor(TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
+            public LogCursor openCursor(
+                    TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
                 readOffsets.add(position.offset());
                 return super.openCursor(partition, position, isolation, listener);
             }

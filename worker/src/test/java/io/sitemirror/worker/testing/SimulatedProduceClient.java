@@ -34,11 +34,11 @@ final class SimulatedProduceClient implements ProduceClient {
             }
 
             @Override
-        public int getLeaderId() {
-            return 0;
-        }
+            public int getLeaderId() {
+                return 0;
+            }
 
-        @Override
+            @Override
             public int getLeaderEpoch() {
                 if (!cluster.areLeaderEpochsFrozen()) {
                     cachedEpoch = findCurrentEpoch();

@@ -27,8 +27,6 @@ public final class BrokerProduceClient implements ProduceClient {
     private static final long DEFAULT_PRODUCER_EXPIRATION_MS =
             Duration.ofDays(1).toMillis();
 
-    
-
     private record QueueKey(int brokerId, boolean bulk) {}
 
     private final Map<QueueKey, ProduceQueue> queues = new HashMap<>();
