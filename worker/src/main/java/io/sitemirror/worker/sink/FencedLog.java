@@ -103,6 +103,10 @@ final class FencedLog implements AppendListener {
         return pendingBatch != null;
     }
 
+    int getPendingRecordCount() {
+        return pendingBatch == null ? 0 : pendingBatch.recordCount();
+    }
+
     void verifyLog() {
         startScan(-1, writer);
     }
@@ -206,11 +210,10 @@ final class FencedLog implements AppendListener {
         verificationRequired = false;
         verifiedLeaderEpoch = scope.appender().getLeaderEpoch();
         operationStartNanos = scheduler.getNanoTime();
-        GapScan gapScan =
-                new GapScan(scope, end, writer, pendingBatch == null ? 0 : pendingBatch.recordCount(), result -> {
-                    writer = nextWriter;
-                    onScanned(result, acknowledgedOffset);
-                });
+        GapScan gapScan = new GapScan(scope, end, writer, getPendingRecordCount(), result -> {
+            writer = nextWriter;
+            onScanned(result, acknowledgedOffset);
+        });
         if (!nextWriter.equals(writer)) {
             fenceWriters.add(nextWriter);
             gapScan.requestMarker(nextWriter);

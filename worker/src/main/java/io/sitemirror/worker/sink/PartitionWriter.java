@@ -177,7 +177,16 @@ final class PartitionWriter implements FencedLog.Listener {
         problems.close();
     }
 
-    /** Frees the memory and flow-control credit of a stalled partition. */
+    /** Frees the flow-control credit of a stalled partition, and its memory except that of a pending batch. */
+    void trimQueue() {
+        if (session != null && session.log().hasPendingBatch()) {
+            queue.retainRecords(session.log().getPendingRecordCount());
+        } else {
+            queue.clear();
+        }
+    }
+
+    /** Also frees a pending batch, after which only a new generation can append to the partition. */
     void dropQueue() {
         queue.clear();
         if (session != null && session.log().hasPendingBatch()) {

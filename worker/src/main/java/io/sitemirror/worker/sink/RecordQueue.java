@@ -13,6 +13,7 @@ import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -185,14 +186,26 @@ final class RecordQueue implements FeedListener {
 
     /** Ends the subscription and drops the entries. */
     void clear() {
+        retainRecords(0);
+        headRecordIndex = 0;
+    }
+
+    /** Ends the subscription and drops the entries that follow the first {@code recordCount} records. */
+    void retainRecords(int recordCount) {
         long caughtUpNanos = getCaughtUpNanos();
         unsubscribe();
         receivedAllNanos = caughtUpNanos;
-        entries.clear();
         unresolvedDivergence = null;
         sampledEntryCount = 0;
-        headRecordIndex = 0;
+        List<Entry> candidates = List.copyOf(entries);
+        entries.clear();
         size = 0;
+        for (int missingCount = recordCount == 0 ? 0 : headRecordIndex + recordCount; missingCount > 0; ) {
+            Records records = (Records) candidates.get(entries.size());
+            entries.add(records);
+            size += records.block().size();
+            missingCount -= records.block().records().size();
+        }
     }
 
     /** Continues at {@code resumePosition}, and returns whether the position changed, which clears the queue. */

@@ -26,6 +26,8 @@ final class SinkTask {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
     /** Stalled partitions together keep at most this much of the feed's flow-control window. */
     private static final long MAX_STALLED_SIZE = 16 * 1024 * 1024;
+    /** The pending batches of the other stalled partitions keep at most this much memory. Dropping one fences its whole shard again. */
+    private static final long MAX_STALLED_BATCHES_SIZE = 48 * 1024 * 1024;
 
     private final Map<ShardId, ShardWriter> shards = new LinkedHashMap<>();
     private final Map<String, FlowCounters> countersByOrigin = new TreeMap<>();
@@ -122,15 +124,20 @@ final class SinkTask {
         long nowNanos = context.scheduler().getNanoTime();
         Duration renewalInterval = context.getRenewalInterval();
         long stalledSize = 0;
+        long stalledBatchesSize = 0;
         for (ShardWriter shard : shards.values()) {
             shard.runMaintenance(nowNanos, renewalInterval);
             for (PartitionWriter partition : shard.getPartitions()) {
                 long size = partition.isStalled(nowNanos) ? partition.getQueue().getSize() : 0;
-                if (stalledSize + size > MAX_STALLED_SIZE) {
-                    partition.dropQueue();
-                } else {
+                if (stalledSize + size <= MAX_STALLED_SIZE) {
                     stalledSize += size;
+                    continue;
                 }
+                partition.trimQueue();
+                if (stalledBatchesSize + partition.getQueue().getSize() > MAX_STALLED_BATCHES_SIZE) {
+                    partition.dropQueue();
+                }
+                stalledBatchesSize += partition.getQueue().getSize();
             }
         }
         status = countersByOrigin.keySet().stream()

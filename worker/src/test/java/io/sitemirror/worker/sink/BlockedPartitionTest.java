@@ -2,6 +2,7 @@ package io.sitemirror.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition that cannot be written is reported, delays no other partition, and resumes once the cause ends. */
@@ -75,6 +77,29 @@ class BlockedPartitionTest extends SinkScenario {
         fixture.getLog(0).setAppendError(null);
         fixture.getLog(0).setHealth(Health.WRITABLE);
         assertResumes();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9000000, 1", "51000000, 2"})
+    void fencesAgainAfterAStallOnlyIfThePendingBatchIsTooLargeToKeep(int valueSize, int expectedMarkerCount) {
+        fixture.publishCatalog(2, 60_000_000);
+        fixture.startOwner();
+        fixture.getLog(0).setAppendError(new KafkaStorageException("The disk is full."));
+        for (int size : List.of(valueSize, 9_000_000)) {
+            origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), size);
+            fixture.advanceMillis(100);
+        }
+        fixture.getLog(0).setHealth(Health.LEADERLESS);
+        fixture.advanceMillis(3_000);
+        assertThat(origin.getOutstandingCredit()).isZero();
+
+        fixture.getLog(0).setAppendError(null);
+        fixture.getLog(0).setHealth(Health.WRITABLE);
+
+        assertResumes();
+        assertThat(fixture.getLog(1).getBatches(0, 100))
+                .filteredOn(LogBatch::isMarker)
+                .hasSize(expectedMarkerCount);
     }
 
     @ParameterizedTest
