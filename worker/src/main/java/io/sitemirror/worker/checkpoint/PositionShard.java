@@ -66,7 +66,10 @@ final class PositionShard {
     private @Nullable LogCursor cursor;
     private @Nullable TranslationTransaction transaction;
     private ExpirySweep sweep;
-    private boolean loaded;
+    /** The fence and the load of the stored state. */
+private int pendingStartStepCount = 2;
+
+private boolean loaded;
     private boolean prepared;
     private boolean restartUnstored;
     private long nextTransactionNanos = Long.MIN_VALUE;
@@ -97,9 +100,10 @@ final class PositionShard {
     void start(long deadlineNanos) {
         continuityDeadlineNanos = deadlineNanos;
         startStep();
-        session.fenceShard(() -> new StateLoader(session, state, scheduler, this::startTail)
-                .startLoading(id.getStatePartition(), this::startStep));
-    }
+        // The state is read during the fence, up to the fence's marker.
+session.fenceShard(this::finishStartStep);
+new StateLoader(session, state, scheduler, storedProgress -> { progress = storedProgress; finishStartStep(); }).startLoading(id.getStatePartition(), this::startStep);
+}
 
     void close() {
         session.close();
@@ -191,8 +195,9 @@ final class PositionShard {
         stepStartNanos = scheduler.getNanoTime();
     }
 
-    private void startTail(StoredShardProgress storedProgress) {
-        progress = storedProgress;
+    private void finishStartStep() { if (--pendingStartStepCount == 0) { startTail(); } }
+
+private void startTail() {
         if (progress.getSweepTimeMs() != 0) {
             sweep = new ExpirySweep(state, scheduler, progress.getSweepTimeMs());
         }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides which offset each position should have at this site, and whether it may be committed now. */
 final class TranslationPlanner {
     /** Consumers cannot fetch a position while a transaction holds it, so transactions are kept short. */
-    private static final int MAX_GROUPS_PER_TRANSACTION = 500;
+    private static final int MAX_GROUPS_PER_TRANSACTION = 2_000;
 
     private static final int MAX_WRITES_PER_TRANSACTION = 20_000;
     /** Exceeds the time between two sites' first or last checkpoints when this site itself starts or is cut off. */
@@ -101,11 +101,10 @@ final class TranslationPlanner {
 
     /** Starts the lookups that translating {@code checkpoint} needs, and returns whether any is pending. */
     boolean prefetchTranslation(PositionState position, Checkpoint checkpoint) {
-        return !position.clamped
-                && position.group.included
-                && state.getScope().includesPartition(position.partition)
-                && startLookups(position, checkpoint);
-    }
+        MirrorScope scope = state.getScope();
+// A copy's offset map is loaded by its first translation, but an origin's end is looked up for every advance.
+return !position.clamped && position.group.included && (position.translationState != TranslationState.EXACT || scope.isOrigin(position.partition)) && scope.includesPartition(position.partition) && startLookups(position, checkpoint);
+}
 
     private boolean startLookups(PositionState position, Checkpoint checkpoint) {
         boolean topicConfirmed = position.confirmTopic(offsets);

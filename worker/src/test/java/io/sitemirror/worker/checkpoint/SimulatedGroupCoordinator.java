@@ -143,7 +143,9 @@ final class SimulatedGroupCoordinator {
             }
 
             @Override
-            public void appendRecords(
+public boolean hasIdleConnection(String routingGroup) { return busyUntilNanos <= clock.getNanoTime(); }
+
+@Override public void appendRecords(
                     ProducerIdentity producer,
                     TopicPartition partition,
                     int baseSequence,

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.checkpoint.session;
 
+import java.util.function.BooleanSupplier;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,12 +19,13 @@ public final class CommitPipeline {
     /** Requests that a slow broker has not taken by then move to the next transaction, so that this one does not time out. */
     private static final long SEND_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
-    /** Each concurrent request needs a connection, so they are spread over this many round trips. */
-    private static final int ROUND_TRIP_COUNT = 3;
+    /** Each concurrent request needs a connection, so a fast broker gets them over about this time. */
+private static final long SEND_DURATION_NANOS = Duration.ofMillis(40).toNanos();
 
-    private static final int MAX_PENDING_REQUESTS = 32;
+/** Beyond this, a request is sent only if it need not queue behind another. */
+private static final int MAX_QUEUED_REQUESTS = 32;
 
-    public record Request(String group, Map<TopicPartition, OffsetAndMetadata> offsets) {}
+public record Request(String group, Map<TopicPartition, OffsetAndMetadata> offsets) {}
 
     /** Sends one request and passes on its rejected partitions. After a failure it does not call back. */
     interface Sender {
@@ -33,32 +35,36 @@ public final class CommitPipeline {
     private final List<Map<TopicPartition, KafkaException>> results = new ArrayList<>();
     private final List<Request> requests;
     private final Sender sender;
-    private final Scheduler clock;
+    private final BooleanSupplier hasIdleConnection;
+private final Scheduler clock;
     private final Consumer<List<Map<TopicPartition, KafkaException>>> onResults;
-    private final long deadlineNanos;
+    private final long startNanos;
     private int pendingRequestCount;
-    private boolean appended;
+    private long latencyNanos;
+private boolean appended;
 
     /** {@code onResults} receives the rejected partitions of each request that was sent, a prefix of {@code requests}. */
     CommitPipeline(
             List<Request> requests,
-            Sender sender,
-            Scheduler clock,
+            Sender sender, BooleanSupplier hasIdleConnection, Scheduler clock,
             Consumer<List<Map<TopicPartition, KafkaException>>> onResults) {
         this.requests = requests;
         this.sender = sender;
-        this.clock = clock;
+        this.hasIdleConnection = hasIdleConnection;
+this.clock = clock;
         this.onResults = onResults;
-        deadlineNanos = clock.getNanoTime() + SEND_TIMEOUT_NANOS;
+        startNanos = clock.getNanoTime();
     }
 
     void sendRequests() {
-        while (results.size() < requests.size() && pendingRequestCount < getMaxPendingRequestCount()) {
+        while (results.size() < requests.size() && canSendRequest()) {
             int index = results.size();
             Request request = requests.get(index);
             results.add(Map.of());
             pendingRequestCount++;
-            sender.sendRequest(request, rejections -> {
+            long sendNanos = clock.getNanoTime();
+sender.sendRequest(request, rejections -> {
+latencyNanos = Math.max(latencyNanos, clock.getNanoTime() - sendNanos);
                 results.set(index, rejections);
                 appended |= rejections.size() < request.offsets().size();
                 pendingRequestCount--;
@@ -74,12 +80,10 @@ public final class CommitPipeline {
      * Allows one request at a time until the broker has appended one. Until then it verifies each with the transaction
      * coordinator, and fails a pending verification when another of the same transactional ID arrives.
      */
-    private int getMaxPendingRequestCount() {
-        if (!appended) {
-            return 1;
-        }
-        return clock.getNanoTime() > deadlineNanos
-                ? 0
-                : Math.min(1 + requests.size() / ROUND_TRIP_COUNT, MAX_PENDING_REQUESTS);
-    }
+private boolean canSendRequest() {
+if (!appended) { return pendingRequestCount == 0; }
+return clock.getNanoTime() - startNanos <= SEND_TIMEOUT_NANOS
+ && pendingRequestCount <= requests.size() * latencyNanos / SEND_DURATION_NANOS
+ && (pendingRequestCount < MAX_QUEUED_REQUESTS || hasIdleConnection.getAsBoolean());
+}
 }

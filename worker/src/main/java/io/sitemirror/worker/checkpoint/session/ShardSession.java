@@ -40,7 +40,10 @@ public final class ShardSession {
     private @Nullable ProducerIdentity producer;
     private long responseNanos = Long.MIN_VALUE;
     private long stateEndOffset;
-    private volatile boolean closed;
+    private boolean epochUnused;
+private boolean clampedPartitionAdded;
+private int pendingAppendCount;
+private volatile boolean closed;
 
     public ShardSession(ShardContext context, ShardId shard, Consumer<KafkaException> onFailure) {
         this.context = context;
@@ -57,9 +60,11 @@ public final class ShardSession {
                         TRANSACTION_TIMEOUT,
                         guardCallback(identity -> {
                             producer = identity;
-                            Runnable commitMarkers = () -> beginTransaction(() -> addPartitions(
-                                    List.of(shard.getStatePartition()), () -> endTransaction(true, onSuccess)));
-                            checkEpoch(commitMarkers, () -> fenceShard(onSuccess));
+                            Runnable commitMarkers = () -> {
+epochUnused = true;
+beginTransaction(() -> addStatePartitions(false, () -> endTransaction(true, onSuccess)));
+};
+checkEpoch(commitMarkers, () -> fenceShard(onSuccess));
                         }),
                         this::fail);
     }
@@ -69,7 +74,7 @@ public final class ShardSession {
     }
 
     public boolean isOwnMarker(LogBatch batch) {
-        return batch.isMarker()
+        return epochUnused && batch.isMarker()
                 && batch.producerId() == getProducer().producerId()
                 && batch.producerEpoch() == getProducer().epoch();
     }
@@ -97,25 +102,28 @@ public final class ShardSession {
                                         onResult,
                                         onRequestFailure);
                     }
-                },
-                context.commitScheduler(),
+                }, () -> context.commitWriter().hasIdleConnection(routingGroup), context.commitScheduler(),
                 results -> context.scheduler().execute(guardTask(() -> onResults.accept(results))));
         context.commitScheduler().execute(pipeline::sendRequests);
     }
 
-    /** Appends to the shard's two topics in the open transaction. */
-    public void storeRecords(List<KeyValue> stateRecords, List<KeyValue> clampedRecords, Runnable onSuccess) {
-        addPartitions(
-                clampedRecords.isEmpty()
-                        ? List.of(shard.getStatePartition())
-                        : List.of(shard.getStatePartition(), shard.getClampedPartition()),
-                () -> appendRecords(
-                        shard.getStatePartition(),
-                        stateRecords,
-                        () -> appendRecords(shard.getClampedPartition(), clampedRecords, onSuccess)));
-    }
+    /** Adds the state partition and, if {@code includeClamped}, that of the clamped positions to the open transaction. */
+public void addStatePartitions(boolean includeClamped, Runnable onSuccess) {
+clampedPartitionAdded = includeClamped;
+context.transactions().addPartitions(getProducer(), includeClamped ? List.of(shard.getStatePartition(), shard.getClampedPartition()) : List.of(shard.getStatePartition()),
+ guardCallback(rejections -> { if (rejections.isEmpty()) { onSuccess.run(); } else { fail(new KafkaException("Cannot write " + rejections)); } }), this::fail);
+}
 
-    public void endTransaction(boolean commit, Runnable onSuccess) {
+/** Appends to the shard's two topics, after {@link #addStatePartitions}. */
+public void storeRecords(List<KeyValue> stateRecords, List<KeyValue> clampedRecords, Runnable onSuccess) {
+pendingAppendCount = 2;
+Runnable onAppended = () -> { if (--pendingAppendCount == 0) { onSuccess.run(); } };
+appendRecords(shard.getStatePartition(), stateRecords, onAppended);
+Runnable appendClamped = () -> appendRecords(shard.getClampedPartition(), clampedRecords, onAppended);
+if (clampedRecords.isEmpty() || clampedPartitionAdded) { appendClamped.run(); } else { addStatePartitions(true, appendClamped); }
+}
+
+public void endTransaction(boolean commit, Runnable onSuccess) {
         context.transactions().endTransactionOnce(getProducer(), commit, guardTask(onSuccess), this::fail);
     }
 
@@ -199,21 +207,6 @@ public final class ShardSession {
                             }),
                             this::fail));
         }
-    }
-
-    private void addPartitions(List<TopicPartition> partitions, Runnable onSuccess) {
-        context.transactions()
-                .addPartitions(
-                        getProducer(),
-                        partitions,
-                        guardCallback(rejections -> {
-                            if (rejections.isEmpty()) {
-                                onSuccess.run();
-                            } else {
-                                fail(new KafkaException("Cannot write " + rejections));
-                            }
-                        }),
-                        this::fail);
     }
 
     private void appendRecords(TopicPartition partition, List<KeyValue> records, Runnable onSuccess) {

@@ -94,7 +94,9 @@ public final class BrokerGroupWriter implements GroupWriter {
     }
 
     @Override
-    public void appendRecords(
+public boolean hasIdleConnection(String routingGroup) { return getPool(coordinators.getCoordinatorId(routingGroup)).hasIdleConnection(); }
+
+@Override public void appendRecords(
             ProducerIdentity producer,
             TopicPartition partition,
             int baseSequence,

@@ -34,7 +34,10 @@ public interface GroupWriter {
             Consumer<Map<TopicPartition, KafkaException>> onResult,
             Consumer<KafkaException> onFailure);
 
-    /** Appends one batch. */
+    /** Returns whether a commit to the coordinator of {@code routingGroup} would not queue behind another request. */
+boolean hasIdleConnection(String routingGroup);
+
+/** Appends one batch. */
     void appendRecords(
             ProducerIdentity producer,
             TopicPartition partition,
