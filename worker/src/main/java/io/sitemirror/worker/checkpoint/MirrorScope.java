@@ -87,9 +87,13 @@ record MirrorScope(
         return topic != null && partition.partition() < topic.partitionCount();
     }
 
-    boolean isOrigin(TopicPartition partition) { Topic topic = topics.get(partition.topic()); return topic != null && topic.originSite().equals(site); }
+    boolean isOrigin(TopicPartition partition) {
+        Topic topic = topics.get(partition.topic());
+        return topic != null && topic.originSite().equals(site);
+    }
 
-@Nullable String findOwner(String group) {
+    @Nullable
+    String findOwner(String group) {
         return groups.owners().stream()
                 .filter(owner -> owner.pattern().matches(group))
                 .map(GroupOwner::site)

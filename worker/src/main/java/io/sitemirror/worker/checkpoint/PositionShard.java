@@ -67,9 +67,9 @@ final class PositionShard {
     private @Nullable TranslationTransaction transaction;
     private ExpirySweep sweep;
     /** The fence and the load of the stored state. */
-private int pendingStartStepCount = 2;
+    private int pendingStartStepCount = 2;
 
-private boolean loaded;
+    private boolean loaded;
     private boolean prepared;
     private boolean restartUnstored;
     private long nextTransactionNanos = Long.MIN_VALUE;
@@ -101,9 +101,13 @@ private boolean loaded;
         continuityDeadlineNanos = deadlineNanos;
         startStep();
         // The state is read during the fence, up to the fence's marker.
-session.fenceShard(this::finishStartStep);
-new StateLoader(session, state, scheduler, storedProgress -> { progress = storedProgress; finishStartStep(); }).startLoading(id.getStatePartition(), this::startStep);
-}
+        session.fenceShard(this::finishStartStep);
+        new StateLoader(session, state, scheduler, storedProgress -> {
+                    progress = storedProgress;
+                    finishStartStep();
+                })
+                .startLoading(id.getStatePartition(), this::startStep);
+    }
 
     void close() {
         session.close();
@@ -195,9 +199,13 @@ new StateLoader(session, state, scheduler, storedProgress -> { progress = stored
         stepStartNanos = scheduler.getNanoTime();
     }
 
-    private void finishStartStep() { if (--pendingStartStepCount == 0) { startTail(); } }
+    private void finishStartStep() {
+        if (--pendingStartStepCount == 0) {
+            startTail();
+        }
+    }
 
-private void startTail() {
+    private void startTail() {
         if (progress.getSweepTimeMs() != 0) {
             sweep = new ExpirySweep(state, scheduler, progress.getSweepTimeMs());
         }

@@ -102,9 +102,13 @@ final class TranslationPlanner {
     /** Starts the lookups that translating {@code checkpoint} needs, and returns whether any is pending. */
     boolean prefetchTranslation(PositionState position, Checkpoint checkpoint) {
         MirrorScope scope = state.getScope();
-// A copy's offset map is loaded by its first translation, but an origin's end is looked up for every advance.
-return !position.clamped && position.group.included && (position.translationState != TranslationState.EXACT || scope.isOrigin(position.partition)) && scope.includesPartition(position.partition) && startLookups(position, checkpoint);
-}
+        // A copy's offset map is loaded by its first translation, but an origin's end is looked up for every advance.
+        return !position.clamped
+                && position.group.included
+                && (position.translationState != TranslationState.EXACT || scope.isOrigin(position.partition))
+                && scope.includesPartition(position.partition)
+                && startLookups(position, checkpoint);
+    }
 
     private boolean startLookups(PositionState position, Checkpoint checkpoint) {
         boolean topicConfirmed = position.confirmTopic(offsets);

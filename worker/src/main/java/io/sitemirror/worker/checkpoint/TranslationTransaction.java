@@ -41,7 +41,7 @@ final class TranslationTransaction {
     private final Supplier<StoredShardProgress> progress;
     private int readWriteCount;
     private boolean responsesReceived;
-private boolean partitionsAdded;
+    private boolean partitionsAdded;
     private boolean shortened;
     private boolean decided;
     private boolean committed;
@@ -64,14 +64,25 @@ private boolean partitionsAdded;
     }
 
     void begin() {
-        writes.stream().collect(Collectors.groupingBy(write -> write.position().group, LinkedHashMap::new, Collectors.toList())).forEach(this::queueRequests);
-List<CommitPipeline.Request> requests = writesByRequest.stream().map(TranslationTransaction::createRequest).toList();
-boolean changesClamped = !state.clampedPositionsToStore.isEmpty() || writes.stream().map(Write::position).anyMatch(position -> position.clamped || position.unclamped != null);
-session.beginTransaction(() -> {
-session.commitOffsets(requests, this::applyResults);
-session.addStatePartitions(changesClamped, () -> { partitionsAdded = true; decideIfReady(); });
-});
-}
+        writes.stream()
+                .collect(
+                        Collectors.groupingBy(write -> write.position().group, LinkedHashMap::new, Collectors.toList()))
+                .forEach(this::queueRequests);
+        List<CommitPipeline.Request> requests = writesByRequest.stream()
+                .map(TranslationTransaction::createRequest)
+                .toList();
+        boolean changesClamped = !state.clampedPositionsToStore.isEmpty()
+                || writes.stream()
+                        .map(Write::position)
+                        .anyMatch(position -> position.clamped || position.unclamped != null);
+        session.beginTransaction(() -> {
+            session.commitOffsets(requests, this::applyResults);
+            session.addStatePartitions(changesClamped, () -> {
+                partitionsAdded = true;
+                decideIfReady();
+            });
+        });
+    }
 
     /** Continues with step 3 once all responses have arrived and the tail has read all accepted offsets. */
     void decideIfReady() {
@@ -135,7 +146,7 @@ session.addStatePartitions(changesClamped, () -> { partitionsAdded = true; decid
     private void applyResults(List<Map<TopicPartition, KafkaException>> rejectionsByRequest) {
         int sentCount = rejectionsByRequest.size();
         for (int index = 0; index < sentCount; index++) {
-Map<TopicPartition, KafkaException> rejections = rejectionsByRequest.get(index);
+            Map<TopicPartition, KafkaException> rejections = rejectionsByRequest.get(index);
             for (Write write : writesByRequest.get(index)) {
                 KafkaException rejection = rejections.isEmpty() ? null : rejections.get(write.position().partition);
                 if (rejection == null) {

@@ -139,13 +139,19 @@ final class SimulatedGroupCoordinator {
                 process.schedule(
                         Duration.ofNanos(busyUntilNanos - clock.getNanoTime()),
                         () -> cluster.sendRequest(
-                                process, () -> appendTranslations(producer, group, commits), onResult, onFailure));
+                                process,
+                                () -> appendTranslations(producer, group, commits),
+                                cluster.delayByReplication(process, onResult),
+                                onFailure));
             }
 
             @Override
-public boolean hasIdleConnection(String routingGroup) { return busyUntilNanos <= clock.getNanoTime(); }
+            public boolean hasIdleConnection(String routingGroup) {
+                return busyUntilNanos <= clock.getNanoTime();
+            }
 
-@Override public void appendRecords(
+            @Override
+            public void appendRecords(
                     ProducerIdentity producer,
                     TopicPartition partition,
                     int baseSequence,
@@ -163,7 +169,9 @@ public boolean hasIdleConnection(String routingGroup) { return busyUntilNanos <=
                 cluster.sendRequest(
                         process,
                         () -> cluster.getLog(partition).appendTransactionalRecords(producer, batch),
-                        offset -> onSuccess.accept(new AppendResult(offset, baseSequence + batch.size())),
+                        cluster.delayByReplication(
+                                process,
+                                offset -> onSuccess.accept(new AppendResult(offset, baseSequence + batch.size()))),
                         onFailure);
             }
         };

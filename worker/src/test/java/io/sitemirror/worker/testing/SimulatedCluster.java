@@ -28,6 +28,7 @@ public final class SimulatedCluster {
     private final ManualScheduler simulation;
     private final Random random;
     private Duration producerExpiration = Duration.ofDays(1);
+    private Duration replicationDelay = Duration.ZERO;
     private double faultProbability;
     private boolean leaderEpochsFrozen;
 
@@ -139,9 +140,26 @@ public final class SimulatedCluster {
         });
     }
 
+    /** Sets how long a write to a coordinator or in a transaction waits for its replicas. */
+    public void setReplicationDelay(Duration delay) {
+        replicationDelay = delay;
+    }
+
+    /** Returns a callback that passes a write's result to {@code onResult} after the replication delay. */
+    public <T> Consumer<T> delayByReplication(Scheduler process, Consumer<T> onResult) {
+        return replicationDelay.isZero()
+                ? onResult
+                : result -> process.schedule(replicationDelay, () -> onResult.accept(result));
+    }
+
     /** Runs {@code task} at a broker after one network delay. */
     void runAtBroker(Runnable task) {
         simulation.schedule(drawDelay(), task);
+    }
+
+    /** Runs {@code appendMarker} after one network delay, and the replication of the decision and of the marker. */
+    void scheduleMarker(Runnable appendMarker) {
+        simulation.schedule(drawDelay().plus(replicationDelay.multipliedBy(2)), appendMarker);
     }
 
     Random getRandom() {

@@ -167,7 +167,7 @@ public final class SimulatedTransactionCoordinator {
         }
 
         private void sendMarker(TopicPartition partition, ProducerIdentity identity, boolean commit) {
-            cluster.runAtBroker(() -> {
+            cluster.scheduleMarker(() -> {
                 SimulatedLog log = cluster.getLog(partition);
                 SimulatedLog.Health health = log == null ? SimulatedLog.Health.LEADERLESS : log.getHealth();
                 if (health == SimulatedLog.Health.BELOW_MIN_ISR) {
@@ -276,7 +276,7 @@ public final class SimulatedTransactionCoordinator {
                 Supplier<T> handler,
                 Consumer<T> onResult,
                 Consumer<KafkaException> onFailure) {
-            cluster.sendRequest(process, handler, onResult, error -> {
+            cluster.sendRequest(process, handler, cluster.delayByReplication(process, onResult), error -> {
                 if (error instanceof RetriableException
                         && (resend || !(error instanceof DisconnectException))
                         && process.getNanoTime() < deadlineNanos) {

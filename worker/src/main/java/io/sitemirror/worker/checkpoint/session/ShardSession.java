@@ -41,9 +41,9 @@ public final class ShardSession {
     private long responseNanos = Long.MIN_VALUE;
     private long stateEndOffset;
     private boolean epochUnused;
-private boolean clampedPartitionAdded;
-private int pendingAppendCount;
-private volatile boolean closed;
+    private boolean clampedPartitionAdded;
+    private int pendingAppendCount;
+    private volatile boolean closed;
 
     public ShardSession(ShardContext context, ShardId shard, Consumer<KafkaException> onFailure) {
         this.context = context;
@@ -61,10 +61,11 @@ private volatile boolean closed;
                         guardCallback(identity -> {
                             producer = identity;
                             Runnable commitMarkers = () -> {
-epochUnused = true;
-beginTransaction(() -> addStatePartitions(false, () -> endTransaction(true, onSuccess)));
-};
-checkEpoch(commitMarkers, () -> fenceShard(onSuccess));
+                                epochUnused = true;
+                                beginTransaction(
+                                        () -> addStatePartitions(false, () -> endTransaction(true, onSuccess)));
+                            };
+                            checkEpoch(commitMarkers, () -> fenceShard(onSuccess));
                         }),
                         this::fail);
     }
@@ -74,7 +75,8 @@ checkEpoch(commitMarkers, () -> fenceShard(onSuccess));
     }
 
     public boolean isOwnMarker(LogBatch batch) {
-        return epochUnused && batch.isMarker()
+        return epochUnused
+                && batch.isMarker()
                 && batch.producerId() == getProducer().producerId()
                 && batch.producerEpoch() == getProducer().epoch();
     }
@@ -102,28 +104,50 @@ checkEpoch(commitMarkers, () -> fenceShard(onSuccess));
                                         onResult,
                                         onRequestFailure);
                     }
-                }, () -> context.commitWriter().hasIdleConnection(routingGroup), context.commitScheduler(),
+                },
+                () -> context.commitWriter().hasIdleConnection(routingGroup),
+                context.commitScheduler(),
                 results -> context.scheduler().execute(guardTask(() -> onResults.accept(results))));
         context.commitScheduler().execute(pipeline::sendRequests);
     }
 
     /** Adds the state partition and, if {@code includeClamped}, that of the clamped positions to the open transaction. */
-public void addStatePartitions(boolean includeClamped, Runnable onSuccess) {
-clampedPartitionAdded = includeClamped;
-context.transactions().addPartitions(getProducer(), includeClamped ? List.of(shard.getStatePartition(), shard.getClampedPartition()) : List.of(shard.getStatePartition()),
- guardCallback(rejections -> { if (rejections.isEmpty()) { onSuccess.run(); } else { fail(new KafkaException("Cannot write " + rejections)); } }), this::fail);
-}
+    public void addStatePartitions(boolean includeClamped, Runnable onSuccess) {
+        clampedPartitionAdded = includeClamped;
+        context.transactions()
+                .addPartitions(
+                        getProducer(),
+                        includeClamped
+                                ? List.of(shard.getStatePartition(), shard.getClampedPartition())
+                                : List.of(shard.getStatePartition()),
+                        guardCallback(rejections -> {
+                            if (rejections.isEmpty()) {
+                                onSuccess.run();
+                            } else {
+                                fail(new KafkaException("Cannot write " + rejections));
+                            }
+                        }),
+                        this::fail);
+    }
 
-/** Appends to the shard's two topics, after {@link #addStatePartitions}. */
-public void storeRecords(List<KeyValue> stateRecords, List<KeyValue> clampedRecords, Runnable onSuccess) {
-pendingAppendCount = 2;
-Runnable onAppended = () -> { if (--pendingAppendCount == 0) { onSuccess.run(); } };
-appendRecords(shard.getStatePartition(), stateRecords, onAppended);
-Runnable appendClamped = () -> appendRecords(shard.getClampedPartition(), clampedRecords, onAppended);
-if (clampedRecords.isEmpty() || clampedPartitionAdded) { appendClamped.run(); } else { addStatePartitions(true, appendClamped); }
-}
+    /** Appends to the shard's two topics, after {@link #addStatePartitions}. */
+    public void storeRecords(List<KeyValue> stateRecords, List<KeyValue> clampedRecords, Runnable onSuccess) {
+        pendingAppendCount = 2;
+        Runnable onAppended = () -> {
+            if (--pendingAppendCount == 0) {
+                onSuccess.run();
+            }
+        };
+        appendRecords(shard.getStatePartition(), stateRecords, onAppended);
+        Runnable appendClamped = () -> appendRecords(shard.getClampedPartition(), clampedRecords, onAppended);
+        if (clampedRecords.isEmpty() || clampedPartitionAdded) {
+            appendClamped.run();
+        } else {
+            addStatePartitions(true, appendClamped);
+        }
+    }
 
-public void endTransaction(boolean commit, Runnable onSuccess) {
+    public void endTransaction(boolean commit, Runnable onSuccess) {
         context.transactions().endTransactionOnce(getProducer(), commit, guardTask(onSuccess), this::fail);
     }
 

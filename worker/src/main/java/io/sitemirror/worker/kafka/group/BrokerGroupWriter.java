@@ -94,9 +94,12 @@ public final class BrokerGroupWriter implements GroupWriter {
     }
 
     @Override
-public boolean hasIdleConnection(String routingGroup) { return getPool(coordinators.getCoordinatorId(routingGroup)).hasIdleConnection(); }
+    public boolean hasIdleConnection(String routingGroup) {
+        return getPool(coordinators.getCoordinatorId(routingGroup)).hasIdleConnection();
+    }
 
-@Override public void appendRecords(
+    @Override
+    public void appendRecords(
             ProducerIdentity producer,
             TopicPartition partition,
             int baseSequence,

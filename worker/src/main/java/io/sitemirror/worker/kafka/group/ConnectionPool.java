@@ -1,7 +1,7 @@
 package io.sitemirror.worker.kafka.group;
 
-import java.util.Arrays;
 import io.sitemirror.worker.kafka.ConnectionRange;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
@@ -26,9 +26,11 @@ final class ConnectionPool {
         return FIRST_CONNECTION_INDEX + selected;
     }
 
-    boolean hasIdleConnection() { return Arrays.stream(requestCounts).anyMatch(count -> count == 0); }
+    boolean hasIdleConnection() {
+        return Arrays.stream(requestCounts).anyMatch(count -> count == 0);
+    }
 
-/** Returns a callback that ends a request on {@code connectionIndex} and then calls {@code callback}. */
+    /** Returns a callback that ends a request on {@code connectionIndex} and then calls {@code callback}. */
     <T> Consumer<T> releaseBefore(int connectionIndex, Consumer<T> callback) {
         return result -> {
             requestCounts[connectionIndex - FIRST_CONNECTION_INDEX]--;

@@ -35,9 +35,9 @@ public interface GroupWriter {
             Consumer<KafkaException> onFailure);
 
     /** Returns whether a commit to the coordinator of {@code routingGroup} would not queue behind another request. */
-boolean hasIdleConnection(String routingGroup);
+    boolean hasIdleConnection(String routingGroup);
 
-/** Appends one batch. */
+    /** Appends one batch. */
     void appendRecords(
             ProducerIdentity producer,
             TopicPartition partition,
