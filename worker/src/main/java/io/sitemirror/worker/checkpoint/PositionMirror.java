@@ -163,7 +163,8 @@ final class PositionMirror {
         List<PositionShard> shards = getRunningShards();
         Map<Integer, PositionShard> shardsByIndex = new HashMap<>();
         shards.forEach(shard -> shardsByIndex.put(shard.id.index(), shard));
-        sources.forEach((name, source) -> source.importer.setEndpoints(getOwners(name), shardsByIndex));
+        List<PositionShard> assignedShards = supervisor.getShards();
+sources.forEach((name, source) -> { source.importer.setEndpoints(getOwners(name), shardsByIndex); assignedShards.forEach(source.importer::openConnections); });
 
         for (PositionShard shard : shards) {
             Map<String, Long> receivedNanos = new HashMap<>();
@@ -182,7 +183,7 @@ final class PositionMirror {
             exports.forEach(export -> export.queueChanges(shard, changedPositions));
         }
         exports.forEach(ExportSession::sendUpdateIfDue);
-        List<PositionShard> assignedShards = supervisor.getShards();
+        
         status = sources.entrySet().stream()
                 .map(entry -> updateStatus(entry.getKey(), entry.getValue(), assignedShards))
                 .toList();

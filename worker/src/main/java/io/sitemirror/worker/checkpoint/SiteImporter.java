@@ -67,8 +67,6 @@ final class SiteImporter {
         owners = newOwners;
         targets = newTargets;
         targets.values().forEach(shard -> targetShardCount = shard.id.count());
-        Set<WorkerInfo> workers = new LinkedHashSet<>();
-        targets.values().forEach(shard -> getSourceShards(shard).forEach(index -> workers.add(owners.get(index))));
         for (Session session : List.copyOf(sessions.values())) {
             // An unused connection stays open, because a reloaded shard would otherwise wait for a handshake.
             if (!owners.contains(session.worker)) {
@@ -76,9 +74,13 @@ final class SiteImporter {
                 sessions.remove(session.worker);
             }
         }
-        workers.forEach(worker -> sessions.computeIfAbsent(worker, Session::new));
         sessions.values().forEach(Session::sendSubscription);
-    }
+}
+
+/** Connects to the source's owners of the groups of {@code shard}, which may still be loading. */
+void openConnections(PositionShard shard) {
+getSourceShards(shard).forEach(index -> sessions.computeIfAbsent(owners.get(index), Session::new));
+}
 
     /** Returns the time before which all commits of the source have reached {@code shard}, or null if there is none. */
     @Nullable
@@ -100,7 +102,7 @@ final class SiteImporter {
 
     /** Returns the source's shards that can hold groups of {@code shard}. With equal shard counts, a group has the same shard at both sites. */
     private IntStream getSourceShards(PositionShard shard) {
-        return owners.size() == targetShardCount ? IntStream.of(shard.id.index()) : IntStream.range(0, owners.size());
+        return owners.size() == shard.id.count() ? IntStream.of(shard.id.index()) : IntStream.range(0, owners.size());
     }
 
     private static ByteString encodeBits(IntStream indexes) {
