@@ -4,6 +4,7 @@ import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.testbed.checker.GroupHistory;
 import io.sitemirror.testbed.checker.PartitionHistory;
 import io.sitemirror.worker.kafka.BrokerClient;
+import io.sitemirror.worker.kafka.ConnectionRange;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,7 +42,6 @@ final class GroupOffsetClient {
     private static final int COMMIT_CONNECTION_COUNT = 48;
 
     private static final int MIN_COMMIT_CONNECTIONS_PER_BROKER = 4;
-    private static final int FETCH_CONNECTION_COUNT = 4;
 
     private final BrokerClient brokers;
     private final int site;
@@ -109,7 +109,7 @@ final class GroupOffsetClient {
                 findCoordinator(groups.get(0)),
                 requireStable
                         ? selectConsumerConnection(groups.get(0))
-                        : 1 + Math.floorMod(fetchCount++, FETCH_CONNECTION_COUNT),
+                        : ConnectionRange.COMMITTED_FETCH.selectIndex(fetchCount++),
                 OffsetFetchRequest.Builder.forTopicNames(request, false),
                 (OffsetFetchResponse response) -> {
                     Map<GroupHistory, long[]> result = new LinkedHashMap<>();
@@ -149,7 +149,8 @@ final class GroupOffsetClient {
     private int selectConsumerConnection(GroupHistory group) {
         int brokerCount = Math.max(1, brokers.getMetadata().fetch().nodes().size());
         int connectionCount = Math.max(MIN_COMMIT_CONNECTIONS_PER_BROKER, COMMIT_CONNECTION_COUNT / brokerCount);
-        return 1 + FETCH_CONNECTION_COUNT + Math.floorMod(group.getGroupId().hashCode(), connectionCount);
+        return ConnectionRange.GROUP_WRITE.selectIndex(
+                Math.floorMod(group.getGroupId().hashCode(), connectionCount));
     }
 
     private OffsetFetchRequestGroup createFetchGroup(GroupHistory group) {

@@ -3,6 +3,7 @@ package io.sitemirror.testbed.load;
 import io.sitemirror.testbed.checker.GroupHistory;
 import io.sitemirror.testbed.checker.MoveStatistics;
 import io.sitemirror.testbed.checker.PartitionHistory;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,13 +71,15 @@ final class GroupPopulation {
 
     /** Starts the lightweight groups' commits, and the observation of all groups, at {@code site}. */
     void startAt(int site) {
-        SiteClients clients = sites.get(site);
+        KafkaEventLoop commitLoop = sites.get(site).eventLoop();
+        commitLoop.execute(() -> commitLoop.scheduleRepeatedly(COMMIT_TICK, new CommitTimer(site)));
+        KafkaEventLoop observerLoop = sites.get(site).observerLoop();
         PositionObserver observer = new PositionObserver(
-                context, site, clients.groupOffsets(), new LogEndChecker(context.clock, site, clients.eventLoop()));
-        clients.eventLoop().execute(() -> {
-            clients.eventLoop().scheduleRepeatedly(COMMIT_TICK, new CommitTimer(site));
-            clients.eventLoop().scheduleRepeatedly(OBSERVATION_TICK, observer::fetchDuePositions);
-        });
+                context,
+                site,
+                new GroupOffsetClient(observerLoop.getBrokerClient(), site),
+                new LogEndChecker(context.clock, site, observerLoop));
+        observerLoop.execute(() -> observerLoop.scheduleRepeatedly(OBSERVATION_TICK, observer::fetchDuePositions));
     }
 
     /** Distributes the groups of {@code homeSite} over {@code targetSites}, and returns their number. */

@@ -2,6 +2,7 @@ package io.sitemirror.testbed.load;
 
 import io.sitemirror.testbed.checker.PartitionHistory;
 import io.sitemirror.worker.kafka.BrokerClient;
+import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,9 +22,6 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /** Compares positions with the end offsets at one site, using {@link EndOffsetQuery}. It runs on the site's event loop. */
 final class LogEndChecker {
-    /** Above those of {@link GroupOffsetClient}, so that no request waits behind a commit. */
-    private static final int CONNECTION_INDEX = 100;
-
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);
 
     private record Check(PartitionHistory partition, long position, EndOffsetQuery query) {}
@@ -84,7 +82,7 @@ final class LogEndChecker {
         }
         brokers.send(
                 brokerId,
-                CONNECTION_INDEX,
+                ConnectionRange.LOOKUP.getFirstIndex(),
                 ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
                         .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(partitions)),
                 (ListOffsetsResponse response) -> {

@@ -164,7 +164,10 @@ final class PositionMirror {
         Map<Integer, PositionShard> shardsByIndex = new HashMap<>();
         shards.forEach(shard -> shardsByIndex.put(shard.id.index(), shard));
         List<PositionShard> assignedShards = supervisor.getShards();
-sources.forEach((name, source) -> { source.importer.setEndpoints(getOwners(name), shardsByIndex); assignedShards.forEach(source.importer::openConnections); });
+        sources.forEach((name, source) -> {
+            source.importer.setEndpoints(getOwners(name), shardsByIndex);
+            assignedShards.forEach(source.importer::openConnections);
+        });
 
         for (PositionShard shard : shards) {
             Map<String, Long> receivedNanos = new HashMap<>();
@@ -183,7 +186,7 @@ sources.forEach((name, source) -> { source.importer.setEndpoints(getOwners(name)
             exports.forEach(export -> export.queueChanges(shard, changedPositions));
         }
         exports.forEach(ExportSession::sendUpdateIfDue);
-        
+
         status = sources.entrySet().stream()
                 .map(entry -> updateStatus(entry.getKey(), entry.getValue(), assignedShards))
                 .toList();

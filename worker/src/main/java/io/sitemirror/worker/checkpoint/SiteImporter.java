@@ -19,10 +19,8 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -75,12 +73,12 @@ final class SiteImporter {
             }
         }
         sessions.values().forEach(Session::sendSubscription);
-}
+    }
 
-/** Connects to the source's owners of the groups of {@code shard}, which may still be loading. */
-void openConnections(PositionShard shard) {
-getSourceShards(shard).forEach(index -> sessions.computeIfAbsent(owners.get(index), Session::new));
-}
+    /** Connects to the source's owners of the groups of {@code shard}, which may still be loading. */
+    void openConnections(PositionShard shard) {
+        getSourceShards(shard).forEach(index -> sessions.computeIfAbsent(owners.get(index), Session::new));
+    }
 
     /** Returns the time before which all commits of the source have reached {@code shard}, or null if there is none. */
     @Nullable

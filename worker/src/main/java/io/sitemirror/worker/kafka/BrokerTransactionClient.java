@@ -28,10 +28,6 @@ import org.apache.kafka.common.requests.InitProducerIdResponse;
 
 /** A {@link TransactionClient} for real brokers, confined to one event loop. */
 public final class BrokerTransactionClient implements TransactionClient {
-    /** Coordinator requests wait for replication, so transactional IDs share connections of their own. */
-    private static final int FIRST_CONNECTION_INDEX = ConnectionRange.TRANSACTION.getFirstIndex();
-
-    private static final int CONNECTION_COUNT = ConnectionRange.TRANSACTION.getCount();
     private static final long INITIAL_BACKOFF_MS = 2;
     private static final long MAX_BACKOFF_MS = 100;
     private static final Set<Errors> PARTITION_RESULTS = EnumSet.of(
@@ -164,7 +160,8 @@ public final class BrokerTransactionClient implements TransactionClient {
         }
 
         void send() {
-            int connectionIndex = FIRST_CONNECTION_INDEX + Math.floorMod(transactionalId.hashCode(), CONNECTION_COUNT);
+            // Coordinator requests wait for replication, so transactional IDs share connections of their own.
+            int connectionIndex = ConnectionRange.TRANSACTION.selectIndex(transactionalId.hashCode());
             coordinators.send(
                     transactionalId, connectionIndex, request, timeoutMs, this::onResponse, onMissingResponse);
         }

@@ -30,4 +30,9 @@ public enum ConnectionRange {
                         .mapToInt(ConnectionRange::getCount)
                         .sum();
     }
+
+    /** Returns the index to which {@code key} maps, which may be any integer. */
+    public int selectIndex(int key) {
+        return getFirstIndex() + Math.floorMod(key, count);
+    }
 }
