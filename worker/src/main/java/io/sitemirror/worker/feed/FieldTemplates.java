@@ -18,6 +18,8 @@ import java.util.Arrays;
  * capital letters and {@code a} to {@code f}. Fields of one shape share a template: the first such field, and for each
  * character whether it has varied and the widest class that it has had.
  *
+ * <p>A field usually fits the template that followed its predecessor's the last time, which avoids computing its shape.
+ *
  * <p>Invariant: a placeholder's class includes its character, whatever the templates hold. They affect only the
  * compressed size, so the decoder has none and a hash collision is harmless.
  */
@@ -29,13 +31,21 @@ final class FieldTemplates {
     /** Templates only widen, so they are discarded after this many bytes of text. */
     private static final long LIFETIME_BYTES = 32 << 20;
 
-    private final long[] slotHashes = new long[1 << SLOT_BITS];
+    private static final int NO_TEMPLATE = 0;
+private static final int SUCCESSOR_OFFSET = 1;
+private static final int HEADER_WORD_COUNT = 2;
+
+private final long[] slotHashes = new long[1 << SLOT_BITS];
     private final int[] slotStarts = new int[1 << SLOT_BITS];
-    /** Pairs of a word of text and a word of classes. A class is a placeholder's low bits, flagged if it has varied. */
+    /**
+ * Each template is its size, the index of its successor, and pairs of a word of text and a word of classes. A class is a placeholder's low bits,
+ * flagged if it has varied. The template at {@link #NO_TEMPLATE} is empty.
+ */
     private final long[] templateWords = new long[16 << 10];
 
     private final long[] fieldClasses = new long[MAX_FIELD_SIZE / Long.BYTES];
-    private int templateWordCount;
+    private int templateWordCount = HEADER_WORD_COUNT;
+private int previousTemplate = NO_TEMPLATE;
     private long textBytes;
 
     void writeSkeleton(byte[] text, int size, byte[] skeleton) {
@@ -44,9 +54,45 @@ final class FieldTemplates {
             clear();
         }
         for (int start = 0; start < size; ) {
-            start = writeField(text, start, Math.min(size, start + MAX_FIELD_SIZE), skeleton);
-        }
+            int template = (int) templateWords[previousTemplate + SUCCESSOR_OFFSET];
+ int end = start + (int) templateWords[template];
+ if (template != NO_TEMPLATE && end <= size && tryTemplate(template, text, start, end, skeleton)) {
+   previousTemplate = template;
+   start = end;
+ } else {
+   start = writeField(text, start, Math.min(size, start + MAX_FIELD_SIZE), skeleton);
+ }
+} }
+
+/** Writes the skeleton of a field, or returns false if {@code template} would have to change for it. */
+private boolean tryTemplate(int template, byte[] text, int start, int end, byte[] skeleton) {
+  int wordIndex = template + HEADER_WORD_COUNT;
+  int index = start;
+  long mismatches;
+  do {
+    long word = getWord(text, index);
+    long classes = templateWords[wordIndex + 1];
+    mismatches = word ^ templateWords[wordIndex];
+    if ((classes & FLAGS) != 0) {
+      long variables = expandFlags(classes & FLAGS);
+      mismatches = (mismatches & ~variables) | (classifyCharacters(word) & ~classes & variables);
+      word = insertPlaceholders(word, classes);
     }
+    setWord(skeleton, index, word);
+    wordIndex += 2;
+    index += Long.BYTES;
+  } while (mismatches == 0 && index < end);
+  return index - Long.BYTES + findNonZeroByte(mismatches) >= end;
+}
+
+private static long classifyCharacters(long word) {
+  long digits = flagRange(word, '0', '9');
+  return (digits ^ FLAGS) >>> 7 | ((digits | flagRange(word, 'a', 'f')) ^ FLAGS) >>> 6;
+}
+
+private static long insertPlaceholders(long word, long classes) {
+  return word ^ ((word ^ (classes | SplitFrame.PLACEHOLDER_BITS)) & expandFlags(classes & FLAGS));
+}
 
     /** Writes the skeleton of the field at {@code start} and returns its end, which is at most 7 beyond {@code maxEnd}. */
     private int writeField(byte[] text, int start, int maxEnd, byte[] skeleton) {
@@ -55,10 +101,9 @@ final class FieldTemplates {
         int end = start;
         do {
             long word = getWord(text, end);
-            long digits = flagRange(word, '0', '9');
-            long hexDigits = digits | flagRange(word, 'a', 'f');
-            fieldClasses[(end - start) >>> 3] =
-                    (digits ^ FLAGS) >>> 7 | (hexDigits ^ FLAGS) >>> 6 | SplitFrame.flagPlaceholders(word);
+            long classes = classifyCharacters(word);
+fieldClasses[(end - start) >>> 3] = classes | SplitFrame.flagPlaceholders(word);
+long hexDigits = ~(classes << 6) & FLAGS;
             long shape = word | expandFlags(hexDigits | flagRange(word, 'A', 'Z'));
             delimiters = flagDelimiters(word);
             hash = (Long.rotateLeft(hash, 29) + (shape & (delimiters ^ (delimiters - 1)))) * HASH_MULTIPLIER;
@@ -68,7 +113,10 @@ final class FieldTemplates {
             end += findNonZeroByte(delimiters) + 1 - Long.BYTES;
         }
 
-        int wordIndex = findTemplate(hash, text, start, end);
+        int template = findTemplate(hash, text, start, end);
+templateWords[previousTemplate + SUCCESSOR_OFFSET] = template;
+previousTemplate = template;
+int wordIndex = template + HEADER_WORD_COUNT;
         // The next field overwrites what the last word writes beyond the end.
         for (int index = start; index < end; index += Long.BYTES) {
             long word = getWord(text, index);
@@ -76,8 +124,7 @@ final class FieldTemplates {
                     | fieldClasses[(index - start) >>> 3]
                     | flagNonZeroBytes(word ^ templateWords[wordIndex]);
             templateWords[wordIndex + 1] = classes;
-            long placeholders = classes | SplitFrame.PLACEHOLDER_BITS;
-            setWord(skeleton, index, word ^ ((word ^ placeholders) & expandFlags(classes & FLAGS)));
+            setWord(skeleton, index, insertPlaceholders(word, classes));
             wordIndex += 2;
         }
         return end;
@@ -93,7 +140,7 @@ final class FieldTemplates {
     /** Returns the first word index of the template of a shape. The field becomes the template if there is none. */
     private int findTemplate(long hash, byte[] text, int start, int end) {
         int slot = (int) (hash >>> (Long.SIZE - SLOT_BITS));
-        if (slotHashes[slot] != hash) {
+        if (slotHashes[slot] != hash || templateWords[slotStarts[slot]] != end - start) {
             slotStarts[slot] = addTemplate(text, start, end);
             slotHashes[slot] = hash;
         }
@@ -101,10 +148,12 @@ final class FieldTemplates {
     }
 
     private int addTemplate(byte[] text, int start, int end) {
-        if (templateWordCount + 2 * fieldClasses.length > templateWords.length) {
+        if (templateWordCount + HEADER_WORD_COUNT + 2 * fieldClasses.length > templateWords.length) {
             clear();
         }
         int firstIndex = templateWordCount;
+templateWords[templateWordCount++] = end - start;
+templateWords[templateWordCount++] = NO_TEMPLATE;
         for (int index = start; index < end; index += Long.BYTES) {
             templateWords[templateWordCount++] = getWord(text, index);
             templateWords[templateWordCount++] = 0;
@@ -113,8 +162,10 @@ final class FieldTemplates {
     }
 
     private void clear() {
-        templateWordCount = 0;
-        textBytes = 0;
-        Arrays.fill(slotHashes, 0);
+        templateWordCount = HEADER_WORD_COUNT;
+previousTemplate = NO_TEMPLATE;
+templateWords[NO_TEMPLATE + SUCCESSOR_OFFSET] = NO_TEMPLATE;
+textBytes = 0;
+Arrays.fill(slotStarts, NO_TEMPLATE);
     }
 }
