@@ -19,8 +19,8 @@ import java.util.function.Consumer;
  * <p>Stream IDs are never reused, so a block that was in flight when its stream left is discarded.
  */
 final class FeedSession implements PayloadReader.Handler {
-    /** Keeps a request below the transport's message limit even with 249-character topic names. */
-    private static final int MAX_SUBSCRIPTIONS_PER_REQUEST = 4096;
+    /** The first request of a connection fits TCP's initial window and needs no lease, so the origin starts fetching early. */
+private static final int MAX_SUBSCRIPTIONS_PER_REQUEST = 100;
 
     private final Long2ObjectMap<InboundStream> streamsById = new Long2ObjectOpenHashMap<>();
     private final FrameDecoder decoder = new FrameDecoder();
