@@ -13,12 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reassembles payloads from the frames of one connection. After an exception it can only be closed. */
 final class FrameDecoder implements AutoCloseable {
-    private static final int ZSTD_HEADER_SIZE = 6;
-    private static final int MAX_WINDOW_DESCRIPTOR = (FeedProtocol.MAX_WINDOW_LOG - 10) << 3;
-
-    private final ZstdDecompressCtx context = new ZstdDecompressCtx();
+    private final ZstdDecoder mainDecoder = new ZstdDecoder();
+private final ZstdDecoder variableDecoder = new ZstdDecoder();
     private ByteBuf payload = Unpooled.buffer();
-    private boolean streamStarted;
+    
 
     /** Returns the payload that {@code frame} completes, valid until the next call, or null if more frames follow. */
     @Nullable
@@ -31,18 +29,20 @@ final class FrameDecoder implements AutoCloseable {
                 "decoded frame size",
                 frame.readUnsignedMedium(),
                 Math.min(FeedProtocol.MAX_FRAME_SIZE, FeedProtocol.MAX_PAYLOAD_SIZE - payload.writerIndex()));
-        boolean split = (encodingAndFlags & FeedProtocol.FLAG_SPLIT) != 0;
-        switch (encodingAndFlags & ~FeedProtocol.FLAG_MORE_FRAMES) {
-            case FeedProtocol.ENCODING_RAW -> {
-                checkDecodedSize(frame.readableBytes(), size);
-                payload.writeBytes(frame);
-            }
-            case FeedProtocol.ENCODING_ZSTD_START, FeedProtocol.ENCODING_ZSTD_START | FeedProtocol.FLAG_SPLIT ->
-                decompressFrame(frame, size, split, true);
-            case FeedProtocol.ENCODING_ZSTD_CONTINUE, FeedProtocol.ENCODING_ZSTD_CONTINUE | FeedProtocol.FLAG_SPLIT ->
-                decompressFrame(frame, size, split, false);
-            default -> throw new ProtocolException("Unknown frame encoding " + encodingAndFlags);
-        }
+        int encoding = encodingAndFlags & ~FeedProtocol.FLAG_MORE_FRAMES;
+int zstdEncoding = encoding & ~(FeedProtocol.FLAG_SPLIT | FeedProtocol.FLAG_NEW_VARIABLE_STREAM);
+boolean newStream = zstdEncoding == FeedProtocol.ENCODING_ZSTD_START;
+boolean compressed = newStream || zstdEncoding == FeedProtocol.ENCODING_ZSTD_CONTINUE;
+if (encoding == FeedProtocol.ENCODING_RAW) {
+ checkDecodedSize(frame.readableBytes(), size);
+ payload.writeBytes(frame);
+} else if (compressed && encoding == zstdEncoding) {
+ payload.writeBytes(mainDecoder.decompressBytes(frame, size, newStream));
+} else if (compressed && (encoding & FeedProtocol.FLAG_SPLIT) != 0) {
+ joinParts(frame, size, newStream, (encoding & FeedProtocol.FLAG_NEW_VARIABLE_STREAM) != 0);
+} else {
+ throw new ProtocolException("Unknown frame encoding " + encodingAndFlags);
+}
         if ((encodingAndFlags & FeedProtocol.FLAG_MORE_FRAMES) != 0) {
             return null;
         }
@@ -53,42 +53,13 @@ final class FrameDecoder implements AutoCloseable {
 
     @Override
     public void close() {
-        context.close();
-    }
+        mainDecoder.close();
+variableDecoder.close();
+}
 
-    /** Bounds the window that zstd allocates, for which the context has no setter (RFC 8878, section 3.1.1.1). */
-    private void startStream(ByteBuf frame) throws ProtocolException {
-        int index = frame.readerIndex();
-        if (!frame.isReadable(ZSTD_HEADER_SIZE)
-                || frame.getIntLE(index) != Zstd.magicNumber()
-                || frame.getByte(index + 4) != 0
-                || frame.getUnsignedByte(index + 5) > MAX_WINDOW_DESCRIPTOR) {
-            throw new ProtocolException("Expected a zstd header without options and with a window log up to "
-                    + FeedProtocol.MAX_WINDOW_LOG);
-        }
-        context.reset();
-        streamStarted = true;
-    }
-
-    private void decompressFrame(ByteBuf frame, int size, boolean split, boolean newStream) throws IOException {
-        int[] partSizes = split ? readPartSizes(frame, size) : new int[] {size};
-        if (newStream) {
-            startStream(frame);
-        } else if (!streamStarted) {
-            throw new ProtocolException("A frame continues a zstd stream that has not started");
-        }
-        ByteBuffer parts =
-                decompressBytes(frame, split ? Arrays.stream(partSizes).sum() : size);
-        if (split) {
-            payload.writeBytes(joinParts(parts, partSizes), 0, size);
-        } else {
-            payload.writeBytes(parts);
-        }
-    }
-
-    private static int[] readPartSizes(ByteBuf frame, int size) throws ProtocolException {
+private static int[] readPartSizes(ByteBuf frame, int size) throws ProtocolException {
         int[] partSizes = new int[SplitFrame.PART_COUNT];
-        if (!frame.isReadable((partSizes.length - 1) * Integer.BYTES)) {
+        if (!frame.isReadable(partSizes.length * Integer.BYTES)) {
             throw new ProtocolException("A split frame ends inside its part sizes");
         }
         partSizes[SplitFrame.SKELETON] = size;
@@ -100,41 +71,25 @@ final class FrameDecoder implements AutoCloseable {
         return partSizes;
     }
 
-    private static byte[] joinParts(ByteBuffer parts, int[] partSizes) throws ProtocolException {
-        SplitFrame split = SplitFrame.getForThread();
-        for (int partIndex = 0; partIndex < partSizes.length; partIndex++) {
+    private void joinParts(ByteBuf frame, int size, boolean newMainStream, boolean newVariableStream) throws IOException {
+int[] partSizes = readPartSizes(frame, size);
+ByteBuf skeleton = frame.readSlice((int) PayloadReader.checkRange("compressed skeleton size", frame.readInt(), frame.readableBytes()));
+SplitFrame split = SplitFrame.getForThread();
+mainDecoder.decompressBytes(skeleton, size, newMainStream).get(split.getPart(SplitFrame.SKELETON), 0, size);
+int variableSize = Arrays.stream(partSizes).sum() - size;
+ByteBuffer parts = variableSize == 0 && !frame.isReadable() ? ByteBuffer.allocate(0) : variableDecoder.decompressBytes(frame, variableSize, newVariableStream);
+for (int partIndex = 1; partIndex < partSizes.length; partIndex++) {
             parts.get(split.getPart(partIndex), 0, partSizes[partIndex]);
         }
-        int[] usedSizes = split.joinText(partSizes[SplitFrame.SKELETON]);
+        int[] usedSizes = split.joinText(size);
         if (!Arrays.equals(usedSizes, partSizes)) {
             throw new ProtocolException("A frame's skeleton needs parts of " + Arrays.toString(usedSizes)
                     + " bytes, but they have " + Arrays.toString(partSizes));
         }
-        return split.getText();
-    }
+        payload.writeBytes(split.getText(), 0, size);
+}
 
-    /** Returns a buffer that is valid until this thread's next call. */
-    private ByteBuffer decompressBytes(ByteBuf frame, int size) throws IOException {
-        PayloadReader.checkRange("compressed frame size", frame.readableBytes(), ZstdBuffers.CAPACITY);
-        ByteBuffer input = ZstdBuffers.getForThread().compressed().clear().limit(frame.readableBytes());
-        frame.readBytes(input);
-        // The additional byte detects output beyond the declared size.
-        ByteBuffer output = ZstdBuffers.getForThread().uncompressed().clear().limit(size + 1);
-        try {
-            if (!input.flip().hasRemaining()
-                    || context.decompressDirectByteBufferStream(output, input)
-                    || input.hasRemaining()) {
-                throw new ProtocolException(
-                        "A frame is empty, ends the zstd stream or exceeds its decoded size " + size);
-            }
-        } catch (ZstdException e) {
-            throw new IOException("A frame has invalid zstd data: " + e.getMessage(), e);
-        }
-        checkDecodedSize(output.position(), size);
-        return output.flip();
-    }
-
-    private static void checkDecodedSize(int size, int expectedSize) throws ProtocolException {
+static void checkDecodedSize(int size, int expectedSize) throws ProtocolException {
         if (size != expectedSize) {
             throw new ProtocolException("A frame decodes to " + size + " bytes, expected " + expectedSize);
         }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.feed;
 
+import java.util.Arrays;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
@@ -13,13 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class FrameEncoder implements AutoCloseable {
     private static final int HEADER_SIZE = 4;
 
-    /** A stream ends before it exceeds its window, because zstd's match finder is slower once its buffer has wrapped. */
-    private static final int WINDOW_LOG = 21;
-
-    private final ZstdCompressCtx context = new ZstdCompressCtx();
+    private final ZstdEncoder mainEncoder = new ZstdEncoder();
+private final ZstdEncoder variableEncoder = new ZstdEncoder();
     private @Nullable FieldTemplates templates;
-    private boolean strongStream;
-    private int remainingStreamSize;
+    
 
     /**
      * Reads the next frame's bytes from {@code payload} and returns the frame.
@@ -32,19 +30,16 @@ public final class FrameEncoder implements AutoCloseable {
         if (compression == Compression.NONE) {
             return allocateFrame(flags | FeedProtocol.ENCODING_RAW, size, size).writeBytes(payload, size);
         }
-        boolean newStream = compression.isStrong() != strongStream || 2 * size >= remainingStreamSize;
-        if (newStream) {
-            startStream(compression.isStrong());
-        }
+        boolean newStream = mainEncoder.prepareStream(compression.getMainLevel(), size);
         flags |= newStream ? FeedProtocol.ENCODING_ZSTD_START : FeedProtocol.ENCODING_ZSTD_CONTINUE;
-        flags |= compression.isSplit() ? FeedProtocol.FLAG_SPLIT : 0;
+        
         ByteBuffer output = ZstdBuffers.getForThread().compressed().clear();
         ByteBuffer input = ZstdBuffers.getForThread().uncompressed().clear();
         if (compression.isSplit()) {
-            compressParts(payload, size, input, output);
+            flags |= compressParts(payload, size, compression, input, output);
         } else {
             payload.readBytes(input.limit(size));
-            compressBlock(input.flip(), output);
+            mainEncoder.compressBlock(input.flip(), output);
         }
         return allocateFrame(flags, size, output.position()).writeBytes(output.flip());
     }
@@ -56,18 +51,21 @@ public final class FrameEncoder implements AutoCloseable {
             ByteBuf frame = encodeFrame(payload.duplicate(), compression);
             sizes.put(compression, frame.readableBytes());
             frame.release();
-            // The decoder never sees this frame, so the next one must not continue its stream.
-            remainingStreamSize = 0;
+            // The decoder never sees this frame, so the next one must not continue its streams.
+mainEncoder.discardStream();
+variableEncoder.discardStream();
         }
         return sizes;
     }
 
     @Override
     public void close() {
-        context.close();
+        mainEncoder.close();
+variableEncoder.close();
     }
 
-    private void compressParts(ByteBuf payload, int size, ByteBuffer input, ByteBuffer output) {
+    /** Returns the flags of the frame. */
+private int compressParts(ByteBuf payload, int size, Compression compression, ByteBuffer input, ByteBuffer output) {
         if (templates == null) {
             templates = new FieldTemplates();
         }
@@ -78,36 +76,22 @@ public final class FrameEncoder implements AutoCloseable {
         for (int partIndex = 1; partIndex < SplitFrame.PART_COUNT; partIndex++) {
             output.putInt(partSizes[partIndex]);
         }
-        for (int partIndex = 0; partIndex < SplitFrame.PART_COUNT; partIndex++) {
-            compressBlock(
-                    input.clear()
-                            .put(split.getPart(partIndex), 0, partSizes[partIndex])
-                            .flip(),
-                    output);
-        }
-    }
+        int skeletonStart = output.putInt(0).position();
+mainEncoder.compressBlock(input.put(split.getPart(SplitFrame.SKELETON), 0, size).flip(), output);
+output.putInt(skeletonStart - Integer.BYTES, output.position() - skeletonStart);
+int variableSize = Arrays.stream(partSizes).sum() - size;
+if (variableSize == 0) {
+ return FeedProtocol.FLAG_SPLIT;
+}
+boolean newStream = variableEncoder.prepareStream(compression.getVariableLevel(), variableSize);
+for (int partIndex = 1; partIndex < SplitFrame.PART_COUNT; partIndex++) {
+ input.clear().put(split.getPart(partIndex), 0, partSizes[partIndex]);
+ variableEncoder.compressBlock(input.flip(), output);
+}
+return FeedProtocol.FLAG_SPLIT | (newStream ? FeedProtocol.FLAG_NEW_VARIABLE_STREAM : 0);
+}
 
-    private void compressBlock(ByteBuffer input, ByteBuffer output) {
-        remainingStreamSize -= input.remaining();
-        if (!context.compressDirectByteBufferStream(output, input, EndDirective.FLUSH)) {
-            throw new IllegalStateException("zstd output exceeds its bound for " + input.limit() + " bytes");
-        }
-    }
-
-    private void startStream(boolean strong) {
-        strongStream = strong;
-        remainingStreamSize = 1 << WINDOW_LOG;
-        context.reset();
-        context.setWindowLog(WINDOW_LOG);
-        if (strong) {
-            // With their default minimum match of 5, levels 2 to 9 can compress JSON events worse than level 1.
-            context.setLevel(8).setMinMatch(7).setHashLog(16).setSearchLog(3);
-        } else {
-            context.setLevel(1);
-        }
-    }
-
-    private static ByteBuf allocateFrame(int encodingAndFlags, int decodedSize, int capacity) {
+private static ByteBuf allocateFrame(int encodingAndFlags, int decodedSize, int capacity) {
         return ByteBufAllocator.DEFAULT
                 .directBuffer(HEADER_SIZE + capacity)
                 .writeByte(encodingAndFlags)

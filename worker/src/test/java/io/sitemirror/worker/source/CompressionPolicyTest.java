@@ -72,7 +72,7 @@ class CompressionPolicyTest {
         policy.addBlockedTime(ONE_SECOND_NANOS);
 
         assertThat(selectAfterSamples(97, 95, 96)).isEqualTo(Compression.FAST);
-        assertThat(selectAfterSamples(75, 72, 97)).isEqualTo(Compression.FAST_SPLIT);
+        assertThat(selectAfterSamples(75, 72, 97)).isEqualTo(Compression.SPLIT);
         assertThat(selectAfterSamples(85, 76, 92)).isEqualTo(Compression.STRONG_SPLIT);
         assertThat(selectAfterSamples(120, 80, 66)).isEqualTo(Compression.STRONG);
     }
@@ -109,7 +109,7 @@ class CompressionPolicyTest {
                 400,
                 Compression.FAST,
                 100,
-                Compression.FAST_SPLIT,
+                Compression.SPLIT,
                 splitSize,
                 Compression.STRONG_SPLIT,
                 strongSplitSize,
