@@ -21,15 +21,16 @@ import java.util.Optional;
 /** A SiteMirror worker. */
 record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory directory) implements NodeProgram {
     private static final int HTTP_TIMEOUT_MILLIS = 5000;
-private static final int MAX_GC_THREAD_COUNT = 6;
+    private static final int MAX_GC_THREAD_COUNT = 6;
 
     @Override
     public JavaCommand prepareCommand(Node node) {
         List<String> jvmOptions =
                 new ArrayList<>(List.of("@" + Classpaths.resolveInCheckout("bin/worker.jvm-options")));
         // The default assumes that a worker has all cores of its machine.
-jvmOptions.add("-XX:ParallelGCThreads=" + Math.min(MAX_GC_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
-if (options.jvmProfile() == JvmProfile.SMALL) {
+        jvmOptions.add("-XX:ParallelGCThreads="
+                + Math.min(MAX_GC_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+        if (options.jvmProfile() == JvmProfile.SMALL) {
             jvmOptions.addAll(List.of("-XX:-UseG1GC", "-XX:NewSize=24m"));
             jvmOptions.addAll(JavaCommand.FAST_START_OPTIONS);
         }

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  */
 final class FeedSession implements PayloadReader.Handler {
     /** The first request of a connection fits TCP's initial window and needs no lease, so the origin starts fetching early. */
-private static final int MAX_SUBSCRIPTIONS_PER_REQUEST = 100;
+    private static final int MAX_SUBSCRIPTIONS_PER_REQUEST = 100;
 
     private final Long2ObjectMap<InboundStream> streamsById = new Long2ObjectOpenHashMap<>();
     private final FrameDecoder decoder = new FrameDecoder();

@@ -32,20 +32,20 @@ final class FieldTemplates {
     private static final long LIFETIME_BYTES = 32 << 20;
 
     private static final int NO_TEMPLATE = 0;
-private static final int SUCCESSOR_OFFSET = 1;
-private static final int HEADER_WORD_COUNT = 2;
+    private static final int SUCCESSOR_OFFSET = 1;
+    private static final int HEADER_WORD_COUNT = 2;
 
-private final long[] slotHashes = new long[1 << SLOT_BITS];
+    private final long[] slotHashes = new long[1 << SLOT_BITS];
     private final int[] slotStarts = new int[1 << SLOT_BITS];
     /**
- * Each template is its size, the index of its successor, and pairs of a word of text and a word of classes. A class is a placeholder's low bits,
- * flagged if it has varied. The template at {@link #NO_TEMPLATE} is empty.
- */
+     * Each template is its size, the index of its successor, and pairs of a word of text and a word of classes. A class is a placeholder's low bits,
+     * flagged if it has varied. The template at {@link #NO_TEMPLATE} is empty.
+     */
     private final long[] templateWords = new long[16 << 10];
 
     private final long[] fieldClasses = new long[MAX_FIELD_SIZE / Long.BYTES];
     private int templateWordCount = HEADER_WORD_COUNT;
-private int previousTemplate = NO_TEMPLATE;
+    private int previousTemplate = NO_TEMPLATE;
     private long textBytes;
 
     void writeSkeleton(byte[] text, int size, byte[] skeleton) {
@@ -55,44 +55,45 @@ private int previousTemplate = NO_TEMPLATE;
         }
         for (int start = 0; start < size; ) {
             int template = (int) templateWords[previousTemplate + SUCCESSOR_OFFSET];
- int end = start + (int) templateWords[template];
- if (template != NO_TEMPLATE && end <= size && tryTemplate(template, text, start, end, skeleton)) {
-   previousTemplate = template;
-   start = end;
- } else {
-   start = writeField(text, start, Math.min(size, start + MAX_FIELD_SIZE), skeleton);
- }
-} }
-
-/** Writes the skeleton of a field, or returns false if {@code template} would have to change for it. */
-private boolean tryTemplate(int template, byte[] text, int start, int end, byte[] skeleton) {
-  int wordIndex = template + HEADER_WORD_COUNT;
-  int index = start;
-  long mismatches;
-  do {
-    long word = getWord(text, index);
-    long classes = templateWords[wordIndex + 1];
-    mismatches = word ^ templateWords[wordIndex];
-    if ((classes & FLAGS) != 0) {
-      long variables = expandFlags(classes & FLAGS);
-      mismatches = (mismatches & ~variables) | (classifyCharacters(word) & ~classes & variables);
-      word = insertPlaceholders(word, classes);
+            int end = start + (int) templateWords[template];
+            if (template != NO_TEMPLATE && end <= size && tryTemplate(template, text, start, end, skeleton)) {
+                previousTemplate = template;
+                start = end;
+            } else {
+                start = writeField(text, start, Math.min(size, start + MAX_FIELD_SIZE), skeleton);
+            }
+        }
     }
-    setWord(skeleton, index, word);
-    wordIndex += 2;
-    index += Long.BYTES;
-  } while (mismatches == 0 && index < end);
-  return index - Long.BYTES + findNonZeroByte(mismatches) >= end;
-}
 
-private static long classifyCharacters(long word) {
-  long digits = flagRange(word, '0', '9');
-  return (digits ^ FLAGS) >>> 7 | ((digits | flagRange(word, 'a', 'f')) ^ FLAGS) >>> 6;
-}
+    /** Writes the skeleton of a field, or returns false if {@code template} would have to change for it. */
+    private boolean tryTemplate(int template, byte[] text, int start, int end, byte[] skeleton) {
+        int wordIndex = template + HEADER_WORD_COUNT;
+        int index = start;
+        long mismatches;
+        do {
+            long word = getWord(text, index);
+            long classes = templateWords[wordIndex + 1];
+            mismatches = word ^ templateWords[wordIndex];
+            if ((classes & FLAGS) != 0) {
+                long variables = expandFlags(classes & FLAGS);
+                mismatches = (mismatches & ~variables) | (classifyCharacters(word) & ~classes & variables);
+                word = insertPlaceholders(word, classes);
+            }
+            setWord(skeleton, index, word);
+            wordIndex += 2;
+            index += Long.BYTES;
+        } while (mismatches == 0 && index < end);
+        return index - Long.BYTES + findNonZeroByte(mismatches) >= end;
+    }
 
-private static long insertPlaceholders(long word, long classes) {
-  return word ^ ((word ^ (classes | SplitFrame.PLACEHOLDER_BITS)) & expandFlags(classes & FLAGS));
-}
+    private static long classifyCharacters(long word) {
+        long digits = flagRange(word, '0', '9');
+        return (digits ^ FLAGS) >>> 7 | ((digits | flagRange(word, 'a', 'f')) ^ FLAGS) >>> 6;
+    }
+
+    private static long insertPlaceholders(long word, long classes) {
+        return word ^ ((word ^ (classes | SplitFrame.PLACEHOLDER_BITS)) & expandFlags(classes & FLAGS));
+    }
 
     /** Writes the skeleton of the field at {@code start} and returns its end, which is at most 7 beyond {@code maxEnd}. */
     private int writeField(byte[] text, int start, int maxEnd, byte[] skeleton) {
@@ -102,8 +103,8 @@ private static long insertPlaceholders(long word, long classes) {
         do {
             long word = getWord(text, end);
             long classes = classifyCharacters(word);
-fieldClasses[(end - start) >>> 3] = classes | SplitFrame.flagPlaceholders(word);
-long hexDigits = ~(classes << 6) & FLAGS;
+            fieldClasses[(end - start) >>> 3] = classes | SplitFrame.flagPlaceholders(word);
+            long hexDigits = ~(classes << 6) & FLAGS;
             long shape = word | expandFlags(hexDigits | flagRange(word, 'A', 'Z'));
             delimiters = flagDelimiters(word);
             hash = (Long.rotateLeft(hash, 29) + (shape & (delimiters ^ (delimiters - 1)))) * HASH_MULTIPLIER;
@@ -114,9 +115,9 @@ long hexDigits = ~(classes << 6) & FLAGS;
         }
 
         int template = findTemplate(hash, text, start, end);
-templateWords[previousTemplate + SUCCESSOR_OFFSET] = template;
-previousTemplate = template;
-int wordIndex = template + HEADER_WORD_COUNT;
+        templateWords[previousTemplate + SUCCESSOR_OFFSET] = template;
+        previousTemplate = template;
+        int wordIndex = template + HEADER_WORD_COUNT;
         // The next field overwrites what the last word writes beyond the end.
         for (int index = start; index < end; index += Long.BYTES) {
             long word = getWord(text, index);
@@ -152,8 +153,8 @@ int wordIndex = template + HEADER_WORD_COUNT;
             clear();
         }
         int firstIndex = templateWordCount;
-templateWords[templateWordCount++] = end - start;
-templateWords[templateWordCount++] = NO_TEMPLATE;
+        templateWords[templateWordCount++] = (long) end - start;
+        templateWords[templateWordCount++] = NO_TEMPLATE;
         for (int index = start; index < end; index += Long.BYTES) {
             templateWords[templateWordCount++] = getWord(text, index);
             templateWords[templateWordCount++] = 0;
@@ -163,9 +164,9 @@ templateWords[templateWordCount++] = NO_TEMPLATE;
 
     private void clear() {
         templateWordCount = HEADER_WORD_COUNT;
-previousTemplate = NO_TEMPLATE;
-templateWords[NO_TEMPLATE + SUCCESSOR_OFFSET] = NO_TEMPLATE;
-textBytes = 0;
-Arrays.fill(slotStarts, NO_TEMPLATE);
+        previousTemplate = NO_TEMPLATE;
+        templateWords[NO_TEMPLATE + SUCCESSOR_OFFSET] = NO_TEMPLATE;
+        textBytes = 0;
+        Arrays.fill(slotStarts, NO_TEMPLATE);
     }
 }

@@ -1,8 +1,5 @@
 package io.sitemirror.worker.feed;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -14,9 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** Reassembles payloads from the frames of one connection. After an exception it can only be closed. */
 final class FrameDecoder implements AutoCloseable {
     private final ZstdDecoder mainDecoder = new ZstdDecoder();
-private final ZstdDecoder variableDecoder = new ZstdDecoder();
+    private final ZstdDecoder variableDecoder = new ZstdDecoder();
     private ByteBuf payload = Unpooled.buffer();
-    
 
     /** Returns the payload that {@code frame} completes, valid until the next call, or null if more frames follow. */
     @Nullable
@@ -30,19 +26,19 @@ private final ZstdDecoder variableDecoder = new ZstdDecoder();
                 frame.readUnsignedMedium(),
                 Math.min(FeedProtocol.MAX_FRAME_SIZE, FeedProtocol.MAX_PAYLOAD_SIZE - payload.writerIndex()));
         int encoding = encodingAndFlags & ~FeedProtocol.FLAG_MORE_FRAMES;
-int zstdEncoding = encoding & ~(FeedProtocol.FLAG_SPLIT | FeedProtocol.FLAG_NEW_VARIABLE_STREAM);
-boolean newStream = zstdEncoding == FeedProtocol.ENCODING_ZSTD_START;
-boolean compressed = newStream || zstdEncoding == FeedProtocol.ENCODING_ZSTD_CONTINUE;
-if (encoding == FeedProtocol.ENCODING_RAW) {
- checkDecodedSize(frame.readableBytes(), size);
- payload.writeBytes(frame);
-} else if (compressed && encoding == zstdEncoding) {
- payload.writeBytes(mainDecoder.decompressBytes(frame, size, newStream));
-} else if (compressed && (encoding & FeedProtocol.FLAG_SPLIT) != 0) {
- joinParts(frame, size, newStream, (encoding & FeedProtocol.FLAG_NEW_VARIABLE_STREAM) != 0);
-} else {
- throw new ProtocolException("Unknown frame encoding " + encodingAndFlags);
-}
+        int zstdEncoding = encoding & ~(FeedProtocol.FLAG_SPLIT | FeedProtocol.FLAG_NEW_VARIABLE_STREAM);
+        boolean newStream = zstdEncoding == FeedProtocol.ENCODING_ZSTD_START;
+        boolean compressed = newStream || zstdEncoding == FeedProtocol.ENCODING_ZSTD_CONTINUE;
+        if (encoding == FeedProtocol.ENCODING_RAW) {
+            checkDecodedSize(frame.readableBytes(), size);
+            payload.writeBytes(frame);
+        } else if (compressed && encoding == zstdEncoding) {
+            payload.writeBytes(mainDecoder.decompressBytes(frame, size, newStream));
+        } else if (compressed && (encoding & FeedProtocol.FLAG_SPLIT) != 0) {
+            joinParts(frame, size, newStream, (encoding & FeedProtocol.FLAG_NEW_VARIABLE_STREAM) != 0);
+        } else {
+            throw new ProtocolException("Unknown frame encoding " + encodingAndFlags);
+        }
         if ((encodingAndFlags & FeedProtocol.FLAG_MORE_FRAMES) != 0) {
             return null;
         }
@@ -54,10 +50,10 @@ if (encoding == FeedProtocol.ENCODING_RAW) {
     @Override
     public void close() {
         mainDecoder.close();
-variableDecoder.close();
-}
+        variableDecoder.close();
+    }
 
-private static int[] readPartSizes(ByteBuf frame, int size) throws ProtocolException {
+    private static int[] readPartSizes(ByteBuf frame, int size) throws ProtocolException {
         int[] partSizes = new int[SplitFrame.PART_COUNT];
         if (!frame.isReadable(partSizes.length * Integer.BYTES)) {
             throw new ProtocolException("A split frame ends inside its part sizes");
@@ -71,14 +67,18 @@ private static int[] readPartSizes(ByteBuf frame, int size) throws ProtocolExcep
         return partSizes;
     }
 
-    private void joinParts(ByteBuf frame, int size, boolean newMainStream, boolean newVariableStream) throws IOException {
-int[] partSizes = readPartSizes(frame, size);
-ByteBuf skeleton = frame.readSlice((int) PayloadReader.checkRange("compressed skeleton size", frame.readInt(), frame.readableBytes()));
-SplitFrame split = SplitFrame.getForThread();
-mainDecoder.decompressBytes(skeleton, size, newMainStream).get(split.getPart(SplitFrame.SKELETON), 0, size);
-int variableSize = Arrays.stream(partSizes).sum() - size;
-ByteBuffer parts = variableSize == 0 && !frame.isReadable() ? ByteBuffer.allocate(0) : variableDecoder.decompressBytes(frame, variableSize, newVariableStream);
-for (int partIndex = 1; partIndex < partSizes.length; partIndex++) {
+    private void joinParts(ByteBuf frame, int size, boolean newMainStream, boolean newVariableStream)
+            throws IOException {
+        int[] partSizes = readPartSizes(frame, size);
+        ByteBuf skeleton = frame.readSlice(
+                (int) PayloadReader.checkRange("compressed skeleton size", frame.readInt(), frame.readableBytes()));
+        SplitFrame split = SplitFrame.getForThread();
+        mainDecoder.decompressBytes(skeleton, size, newMainStream).get(split.getPart(SplitFrame.SKELETON), 0, size);
+        int variableSize = Arrays.stream(partSizes).sum() - size;
+        ByteBuffer parts = variableSize == 0 && !frame.isReadable()
+                ? ByteBuffer.allocate(0)
+                : variableDecoder.decompressBytes(frame, variableSize, newVariableStream);
+        for (int partIndex = 1; partIndex < partSizes.length; partIndex++) {
             parts.get(split.getPart(partIndex), 0, partSizes[partIndex]);
         }
         int[] usedSizes = split.joinText(size);
@@ -87,9 +87,9 @@ for (int partIndex = 1; partIndex < partSizes.length; partIndex++) {
                     + " bytes, but they have " + Arrays.toString(partSizes));
         }
         payload.writeBytes(split.getText(), 0, size);
-}
+    }
 
-static void checkDecodedSize(int size, int expectedSize) throws ProtocolException {
+    static void checkDecodedSize(int size, int expectedSize) throws ProtocolException {
         if (size != expectedSize) {
             throw new ProtocolException("A frame decodes to " + size + " bytes, expected " + expectedSize);
         }

@@ -1,11 +1,9 @@
 package io.sitemirror.worker.feed;
 
-import java.util.Arrays;
-import com.github.luben.zstd.EndDirective;
-import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +13,8 @@ public final class FrameEncoder implements AutoCloseable {
     private static final int HEADER_SIZE = 4;
 
     private final ZstdEncoder mainEncoder = new ZstdEncoder();
-private final ZstdEncoder variableEncoder = new ZstdEncoder();
+    private final ZstdEncoder variableEncoder = new ZstdEncoder();
     private @Nullable FieldTemplates templates;
-    
 
     /**
      * Reads the next frame's bytes from {@code payload} and returns the frame.
@@ -32,7 +29,7 @@ private final ZstdEncoder variableEncoder = new ZstdEncoder();
         }
         boolean newStream = mainEncoder.prepareStream(compression.getMainLevel(), size);
         flags |= newStream ? FeedProtocol.ENCODING_ZSTD_START : FeedProtocol.ENCODING_ZSTD_CONTINUE;
-        
+
         ByteBuffer output = ZstdBuffers.getForThread().compressed().clear();
         ByteBuffer input = ZstdBuffers.getForThread().uncompressed().clear();
         if (compression.isSplit()) {
@@ -52,8 +49,8 @@ private final ZstdEncoder variableEncoder = new ZstdEncoder();
             sizes.put(compression, frame.readableBytes());
             frame.release();
             // The decoder never sees this frame, so the next one must not continue its streams.
-mainEncoder.discardStream();
-variableEncoder.discardStream();
+            mainEncoder.discardStream();
+            variableEncoder.discardStream();
         }
         return sizes;
     }
@@ -61,11 +58,11 @@ variableEncoder.discardStream();
     @Override
     public void close() {
         mainEncoder.close();
-variableEncoder.close();
+        variableEncoder.close();
     }
 
     /** Returns the flags of the frame. */
-private int compressParts(ByteBuf payload, int size, Compression compression, ByteBuffer input, ByteBuffer output) {
+    private int compressParts(ByteBuf payload, int size, Compression compression, ByteBuffer input, ByteBuffer output) {
         if (templates == null) {
             templates = new FieldTemplates();
         }
@@ -77,21 +74,22 @@ private int compressParts(ByteBuf payload, int size, Compression compression, By
             output.putInt(partSizes[partIndex]);
         }
         int skeletonStart = output.putInt(0).position();
-mainEncoder.compressBlock(input.put(split.getPart(SplitFrame.SKELETON), 0, size).flip(), output);
-output.putInt(skeletonStart - Integer.BYTES, output.position() - skeletonStart);
-int variableSize = Arrays.stream(partSizes).sum() - size;
-if (variableSize == 0) {
- return FeedProtocol.FLAG_SPLIT;
-}
-boolean newStream = variableEncoder.prepareStream(compression.getVariableLevel(), variableSize);
-for (int partIndex = 1; partIndex < SplitFrame.PART_COUNT; partIndex++) {
- input.clear().put(split.getPart(partIndex), 0, partSizes[partIndex]);
- variableEncoder.compressBlock(input.flip(), output);
-}
-return FeedProtocol.FLAG_SPLIT | (newStream ? FeedProtocol.FLAG_NEW_VARIABLE_STREAM : 0);
-}
+        mainEncoder.compressBlock(
+                input.put(split.getPart(SplitFrame.SKELETON), 0, size).flip(), output);
+        output.putInt(skeletonStart - Integer.BYTES, output.position() - skeletonStart);
+        int variableSize = Arrays.stream(partSizes).sum() - size;
+        if (variableSize == 0) {
+            return FeedProtocol.FLAG_SPLIT;
+        }
+        boolean newStream = variableEncoder.prepareStream(compression.getVariableLevel(), variableSize);
+        for (int partIndex = 1; partIndex < SplitFrame.PART_COUNT; partIndex++) {
+            input.clear().put(split.getPart(partIndex), 0, partSizes[partIndex]);
+            variableEncoder.compressBlock(input.flip(), output);
+        }
+        return FeedProtocol.FLAG_SPLIT | (newStream ? FeedProtocol.FLAG_NEW_VARIABLE_STREAM : 0);
+    }
 
-private static ByteBuf allocateFrame(int encodingAndFlags, int decodedSize, int capacity) {
+    private static ByteBuf allocateFrame(int encodingAndFlags, int decodedSize, int capacity) {
         return ByteBufAllocator.DEFAULT
                 .directBuffer(HEADER_SIZE + capacity)
                 .writeByte(encodingAndFlags)

@@ -71,15 +71,26 @@ final class SplitFrame {
             long word = getWord(skeleton, index);
             int partIndex = 1 + Long.bitCount(word & 3);
             long fullWord = (word & 0xFF) * ONES;
-byte[] part = parts[partIndex];
-int partSize = partSizes[partIndex];
-for (; word == fullWord; word = getWord(skeleton, index)) {
- if (toParts) { setWord(part, partSize, getWord(text, index)); } else { setWord(text, index, getWord(part, partSize)); }
- partSize += Long.BYTES; index += Long.BYTES;
-}
-int length = findNonZeroByte(word ^ fullWord);
-if (toParts) { setWord(part, partSize, getWord(text, index)); } else { setWord(text, index, getWord(part, partSize)); setWord(text, index + length, getWord(skeleton, index + length)); }
-partSizes[partIndex] = partSize + length; index += length;
+            byte[] part = parts[partIndex];
+            int partSize = partSizes[partIndex];
+            for (; word == fullWord; word = getWord(skeleton, index)) {
+                if (toParts) {
+                    setWord(part, partSize, getWord(text, index));
+                } else {
+                    setWord(text, index, getWord(part, partSize));
+                }
+                partSize += Long.BYTES;
+                index += Long.BYTES;
+            }
+            int length = findNonZeroByte(word ^ fullWord);
+            if (toParts) {
+                setWord(part, partSize, getWord(text, index));
+            } else {
+                setWord(text, index, getWord(part, partSize));
+                setWord(text, index + length, getWord(skeleton, index + length));
+            }
+            partSizes[partIndex] = partSize + length;
+            index += length;
         }
         return partSizes;
     }

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+
 /** The decompressing end of a sequence of zstd streams. */
 final class ZstdDecoder implements AutoCloseable {
     private static final int HEADER_SIZE = 6;
@@ -28,8 +29,11 @@ final class ZstdDecoder implements AutoCloseable {
         // The additional byte detects output beyond the declared size.
         ByteBuffer output = ZstdBuffers.getForThread().uncompressed().clear().limit(size + 1);
         try {
-            if (!input.flip().hasRemaining() || context.decompressDirectByteBufferStream(output, input) || input.hasRemaining()) {
-                throw new ProtocolException("A frame is empty, ends the zstd stream or exceeds its decoded size " + size);
+            if (!input.flip().hasRemaining()
+                    || context.decompressDirectByteBufferStream(output, input)
+                    || input.hasRemaining()) {
+                throw new ProtocolException(
+                        "A frame is empty, ends the zstd stream or exceeds its decoded size " + size);
             }
         } catch (ZstdException e) {
             throw new IOException("A frame has invalid zstd data: " + e.getMessage(), e);
@@ -46,8 +50,12 @@ final class ZstdDecoder implements AutoCloseable {
     /** Bounds the window that zstd allocates, for which the context has no setter (RFC 8878, section 3.1.1.1). */
     private void startStream(ByteBuf data) throws ProtocolException {
         int index = data.readerIndex();
-        if (!data.isReadable(HEADER_SIZE) || data.getIntLE(index) != Zstd.magicNumber() || data.getByte(index + 4) != 0 || data.getUnsignedByte(index + 5) > MAX_WINDOW_DESCRIPTOR) {
-            throw new ProtocolException("Expected a zstd header without options and with a window log up to " + FeedProtocol.MAX_WINDOW_LOG);
+        if (!data.isReadable(HEADER_SIZE)
+                || data.getIntLE(index) != Zstd.magicNumber()
+                || data.getByte(index + 4) != 0
+                || data.getUnsignedByte(index + 5) > MAX_WINDOW_DESCRIPTOR) {
+            throw new ProtocolException("Expected a zstd header without options and with a window log up to "
+                    + FeedProtocol.MAX_WINDOW_LOG);
         }
         context.reset();
         streamStarted = true;

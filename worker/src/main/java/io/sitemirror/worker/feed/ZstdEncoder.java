@@ -3,6 +3,7 @@ package io.sitemirror.worker.feed;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
+
 /** The compressing end of a sequence of zstd streams. */
 final class ZstdEncoder implements AutoCloseable {
     /** A stream ends before it exceeds its window, because zstd's match finder is slower once its buffer has wrapped. */

@@ -100,10 +100,7 @@ class WireFormatTest {
         List<byte[]> frames = new ArrayList<>();
         try (FrameEncoder encoder = new FrameEncoder()) {
             appendFrames(
-                    encoder,
-                    Unpooled.copiedBuffer("1,2,3,", StandardCharsets.US_ASCII),
-                    Compression.SPLIT,
-                    frames);
+                    encoder, Unpooled.copiedBuffer("1,2,3,", StandardCharsets.US_ASCII), Compression.SPLIT, frames);
         }
         // The two decimal digits become hexadecimal ones.
         Unpooled.wrappedBuffer(frames.get(0)).setInt(4, 0).setInt(8, 2);
