@@ -55,6 +55,13 @@ public final class BrokerGroupWriter implements GroupWriter {
     private static final Set<Errors> TRANSIENT_REJECTIONS =
             EnumSet.of(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.CONCURRENT_TRANSACTIONS);
 
+    /**
+     * The batch's sequence makes a retry idempotent. A broker also answers NOT_ENOUGH_REPLICAS when another append of the
+     * transaction cancels its verification with the coordinator.
+     */
+    private static final Set<Errors> TRANSIENT_APPEND_ERRORS =
+            EnumSet.of(Errors.NOT_ENOUGH_REPLICAS, Errors.NOT_LEADER_OR_FOLLOWER);
+
     private static final int MAX_RETRY_COUNT = 100;
 
     private final KafkaEventLoop eventLoop;
@@ -125,13 +132,36 @@ public final class BrokerGroupWriter implements GroupWriter {
                         .setPartitionData(List.of(new PartitionProduceData()
                                 .setIndex(partition.partition())
                                 .setRecords(batch))));
+        sendAppend(
+                partition,
+                data,
+                DefaultRecordBatch.incrementSequence(baseSequence, records.size()),
+                MAX_RETRY_COUNT,
+                onSuccess,
+                onFailure);
+    }
+
+    private void sendAppend(
+            TopicPartition partition,
+            ProduceRequestData data,
+            int nextSequence,
+            int retryCount,
+            Consumer<AppendResult> onSuccess,
+            Consumer<KafkaException> onFailure) {
         Consumer<ProduceResponse> onResponse = response -> response.errorCounts().keySet().stream()
                 .filter(error -> error != Errors.NONE)
                 .findFirst()
                 .ifPresentOrElse(
                         error -> {
                             brokers.getMetadata().requestUpdate(false);
-                            onFailure.accept(error.exception(partition + ": " + error.message()));
+                            if (retryCount > 0 && TRANSIENT_APPEND_ERRORS.contains(error)) {
+                                eventLoop.schedule(
+                                        RETRY_BACKOFF,
+                                        () -> sendAppend(
+                                                partition, data, nextSequence, retryCount - 1, onSuccess, onFailure));
+                            } else {
+                                onFailure.accept(error.exception(partition + ": " + error.message()));
+                            }
                         },
                         () -> onSuccess.accept(new AppendResult(
                                 response.data()
@@ -141,7 +171,7 @@ public final class BrokerGroupWriter implements GroupWriter {
                                         .partitionResponses()
                                         .get(0)
                                         .baseOffset(),
-                                DefaultRecordBatch.incrementSequence(baseSequence, records.size()))));
+                                nextSequence)));
         findLeader(
                 partition,
                 eventLoop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(brokers.getRequestTimeoutMs()),

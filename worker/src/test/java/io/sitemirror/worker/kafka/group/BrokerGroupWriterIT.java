@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -161,6 +162,38 @@ class BrokerGroupWriterIT {
                     .pollInSameThread()
                     .untilAsserted(
                             () -> assertThat(lookup.readPositions(TIMEOUT)).isEqualTo(Map.of(partition, position)));
+        }
+    }
+
+    @Test
+    void concurrentAppendsSucceedAlthoughTheyCancelEachOthersVerification() throws Exception {
+        String topic = group + "-appends";
+        int partitionCount = 8;
+        TestTopics.createTopicAndWait(admin, topic, partitionCount);
+        List<TopicPartition> targets = IntStream.range(0, partitionCount)
+                .mapToObj(index -> new TopicPartition(topic, index))
+                .toList();
+        List<GroupWriter.KeyValue> records = List.of(new GroupWriter.KeyValue(new byte[1], null));
+        for (int count = 0; count < 3; count++) {
+            ProducerIdentity producer = beginTransaction();
+            for (TopicPartition target : targets) {
+                assertThat(addPartition(producer, target)).isEmpty();
+            }
+
+            List<CompletableFuture<GroupWriter.AppendResult>> results = targets.stream()
+                    .map(target -> {
+                        CompletableFuture<GroupWriter.AppendResult> result = new CompletableFuture<>();
+                        eventLoop.execute(() -> writer.appendRecords(
+                                producer, target, 0, records, result::complete, result::completeExceptionally));
+                        return result;
+                    })
+                    .toList();
+
+            for (CompletableFuture<GroupWriter.AppendResult> result : results) {
+                // Each transaction appends one record and one marker.
+                assertThat(result).succeedsWithin(TIMEOUT).isEqualTo(new GroupWriter.AppendResult(2L * count, 1));
+            }
+            commitTransaction(producer);
         }
     }
 
