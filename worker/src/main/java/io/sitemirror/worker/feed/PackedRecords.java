@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A span is a field's start in its high 32 bits and its size in the low ones, or {@link #NULL_SPAN}.
  */
-final class PackedRecords extends AbstractList<OriginRecord> implements RandomAccess {
+public final class PackedRecords extends AbstractList<OriginRecord> implements RandomAccess {
     static final long NULL_SPAN = -1;
 
     private static final Header[] NO_HEADERS = {};
@@ -68,12 +68,39 @@ final class PackedRecords extends AbstractList<OriginRecord> implements RandomAc
                 decodeHeaders(rows[row + HEADERS]));
     }
 
+    public long getOffset(int index) {
+        return rows[index * COLUMN_COUNT + OFFSET];
+    }
+
+    public int getLeaderEpoch(int index) {
+        return (int) rows[index * COLUMN_COUNT + LEADER_EPOCH];
+    }
+
+    public long getTimestamp(int index) {
+        return rows[index * COLUMN_COUNT + TIMESTAMP];
+    }
+
+    public int getHeaderCount(int index) {
+        return getSize(rows[index * COLUMN_COUNT + HEADERS]) / 2;
+    }
+
+    /** Returns the bytes of a record's key, value, header keys and header values. */
+    public int getDataSize(int index) {
+        int row = index * COLUMN_COUNT;
+        int size = getSize(rows[row + KEY]) + getSize(rows[row + VALUE]);
+        long headers = rows[row + HEADERS];
+        for (int spanIndex = 0; spanIndex < getSize(headers); spanIndex++) {
+            size += getSize(headerSpans[getStart(headers) + spanIndex]);
+        }
+        return size;
+    }
+
     private static int getStart(long span) {
         return (int) (span >>> Integer.SIZE);
     }
 
     private static int getSize(long span) {
-        return (int) span;
+        return Math.max(0, (int) span);
     }
 
     private @Nullable ByteBuffer wrapSpan(long span) {

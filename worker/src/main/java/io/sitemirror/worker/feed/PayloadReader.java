@@ -21,7 +21,7 @@ final class PayloadReader {
             long streamId,
             LogPosition start,
             String codec,
-            List<OriginRecord> records,
+            PackedRecords records,
             LogPosition next,
             long endOffset,
             int credit) {}

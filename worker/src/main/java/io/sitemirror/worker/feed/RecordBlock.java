@@ -13,4 +13,4 @@ import java.util.List;
  * @param size the flow-control credit in bytes that the block consumed
  */
 public record RecordBlock(
-        List<OriginRecord> records, String codec, OriginPosition nextPosition, long endOffset, int size) {}
+        PackedRecords records, String codec, OriginPosition nextPosition, long endOffset, int size) {}

@@ -10,6 +10,9 @@ final class RangeAccumulator {
     private long emptyFromOffset;
     /** The current length of the last range, or 0 if that range must not be extended. */
     private long openRecordCount;
+// Where the last range ends at the origin. Reading that from the list would cost three cache misses per record.
+private int openLeaderEpoch;
+private long nextOriginOffset;
 
     /** Continues after {@code initialRanges}; the copy has no record from {@code emptyFromOffset} to the next one added. */
     RangeAccumulator(List<OffsetRange> initialRanges, long emptyFromOffset, int maxRangeCount) {
@@ -47,6 +50,8 @@ final class RangeAccumulator {
             evictRanges(ranges, maxRangeCount);
         }
         openRecordCount++;
+openLeaderEpoch = originLeaderEpoch;
+nextOriginOffset = originOffset + 1;
         emptyFromOffset = copyOffset + 1;
     }
 
@@ -77,11 +82,7 @@ final class RangeAccumulator {
     }
 
     private boolean extendsLastRange(long copyOffset, int originLeaderEpoch, long originOffset) {
-        if (openRecordCount == 0 || copyOffset != emptyFromOffset) {
-            return false;
-        }
-        OffsetRange last = ranges.get(ranges.size() - 1);
-        return last.originLeaderEpoch() == originLeaderEpoch && last.toOriginOffset(copyOffset) == originOffset;
+        return openRecordCount > 0 && copyOffset == emptyFromOffset && originLeaderEpoch == openLeaderEpoch && originOffset == nextOriginOffset;
     }
 
     private void updateLastRange() {

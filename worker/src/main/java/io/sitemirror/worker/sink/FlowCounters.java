@@ -10,14 +10,10 @@ final class FlowCounters {
     private long recordCount;
     private long byteCount;
 
-    void addRecord(OriginRecord record) {
-        recordCount++;
-        byteCount += getLength(record.key()) + getLength(record.value());
-        for (Header header : record.headers()) {
-            byte[] value = header.value();
-            byteCount += header.key().length() + (value == null ? 0L : value.length);
-        }
-    }
+    void addRecord(int size) {
+recordCount++;
+byteCount += size;
+}
 
     long getRecordCount() {
         return recordCount;
@@ -27,7 +23,5 @@ final class FlowCounters {
         return byteCount;
     }
 
-    private static long getLength(@Nullable ByteBuffer buffer) {
-        return buffer == null ? 0 : buffer.remaining();
-    }
+    
 }

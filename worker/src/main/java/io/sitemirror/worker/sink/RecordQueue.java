@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
@@ -265,11 +266,12 @@ final class RecordQueue implements FeedListener {
                 removeHead();
                 continue;
             }
-            OriginRecord record = block.records().get(headRecordIndex++);
-            recorder.recordAppend(baseOffset + acknowledgedCount++, record.leaderEpoch(), record.offset());
-            counters.addRecord(record);
+            PackedRecords records = block.records();
+int index = headRecordIndex++;
+recorder.recordAppend(baseOffset + acknowledgedCount++, records.getLeaderEpoch(index), records.getOffset(index));
+counters.addRecord(records.getDataSize(index));
             if (acknowledgedCount == recordCount) {
-                lastCopiedRecord = RecordFingerprint.of(block.nextPosition().topicId(), record);
+                lastCopiedRecord = RecordFingerprint.of(block.nextPosition().topicId(), records.get(index));
                 position = lastCopiedRecord.coordinates().getNextPosition();
             }
         }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
@@ -18,8 +19,10 @@ final class RecordSelection {
     /** Key, value and their lengths, plus one byte each by which the header count and record length can grow. */
     private static final int ORIGIN_HEADER_SIZE = OriginHeader.KEY.length() + OriginHeader.SIZE + 4;
 
-    /** Views of blocks, so that a queued batch has no objects per record. */
-    private final List<List<OriginRecord>> ranges = new ArrayList<>(1);
+    /** A part of a block, so that a queued batch has no objects per record. */
+private record Range(PackedRecords records, int startIndex, int endIndex) {}
+
+private final List<Range> ranges = new ArrayList<>(1);
 
     private final int maxSize;
     private Uuid topicId = Uuid.ZERO_UUID;
@@ -36,24 +39,24 @@ final class RecordSelection {
     /** Adds the records of {@code block} from {@code firstIndex} on, and returns whether all of them fit. */
     boolean addRecords(RecordBlock block, int firstIndex) {
         topicId = block.nextPosition().topicId();
-        int index = firstIndex;
-        for (; index < block.records().size(); index++) {
-            OriginRecord record = block.records().get(index);
-            int recordSize =
-                    ProduceBatch.getMaxRecordSize(record.key(), record.value(), record.headers()) + ORIGIN_HEADER_SIZE;
+        PackedRecords records = block.records();
+int index = firstIndex;
+for (; index < records.size(); index++) {
+int recordSize = ProduceBatch.getMaxRecordSize(records.getDataSize(index), records.getHeaderCount(index)) + ORIGIN_HEADER_SIZE;
             if (recordSize > maxSize - size && recordCount > 0) {
                 break;
             }
-            // Ending the batch at each change of codec would cost a round trip per batch of interleaved producers.
-            if (codec.equals(NO_CODEC)) {
-                codec = block.codec();
-            }
+            
             recordCount++;
             size += recordSize;
-            maxTimestamp = Math.max(maxTimestamp, record.timestamp());
-        }
-        ranges.add(block.records().subList(firstIndex, index));
-        return index == block.records().size();
+            maxTimestamp = Math.max(maxTimestamp, records.getTimestamp(index));
+}
+// Ending the batch at each change of codec would cost a round trip per batch of interleaved producers.
+if (index > firstIndex && codec.equals(NO_CODEC)) {
+codec = block.codec();
+}
+ranges.add(new Range(records, firstIndex, index));
+return index == records.size();
     }
 
     /** Returns an upper bound of the batch's size before compression. */
@@ -77,12 +80,17 @@ final class RecordSelection {
     /** Encodes the records, each with its origin coordinates as an additional last header. */
     private ByteBuffer encodeBatch(ProducerIdentity producer, int baseSequence, ByteBuffer buffer) {
         ProduceBatch.Builder batch = new ProduceBatch.Builder(producer, baseSequence, codec, buffer);
-        ranges.forEach(range -> range.forEach(record -> encodeRecord(record, batch)));
+        for (Range range : ranges) {
+for (int index = range.startIndex(); index < range.endIndex(); index++) {
+encodeRecord(range.records().get(index), batch);
+}
+}
         return batch.buildBytes();
     }
 
     private void encodeRecord(OriginRecord record, ProduceBatch.Builder batch) {
-        Header[] headers = Arrays.copyOf(record.headers(), record.headers().length + 1, Header[].class);
+        Header[] headers = new Header[record.headers().length + 1];
+System.arraycopy(record.headers(), 0, headers, 0, headers.length - 1);
         headers[headers.length - 1] = ProduceBatch.createHeader(
                 OriginHeader.KEY, new OriginHeader(topicId, record.leaderEpoch(), record.offset()).encode());
         batch.addRecord(record.timestamp(), record.key(), record.value(), headers);

@@ -28,6 +28,8 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
 class WireFormatTest {
+private static final PackedRecords NO_RECORDS = TestRecords.packRecords(List.of());
+
     @Property(tries = 100)
     void decodesWhatWasEncoded(@ForAll long seed) throws IOException {
         List<Object> expected = new ArrayList<>();
@@ -252,7 +254,7 @@ class WireFormatTest {
         LogPosition next = new LogPosition(epoch + random.nextInt(2), offset + random.nextInt(3));
         long endOffset = next.offset() + random.nextInt(1000);
         entries.add(new PayloadReader.Block(
-                streamId, start, codec, List.of(), next, endOffset, writer.endBlock(next, endOffset)));
+                streamId, start, codec, NO_RECORDS, next, endOffset, writer.endBlock(next, endOffset)));
     }
 
     private static byte[] createBytes(Random random, int maxSizeLog) {
@@ -305,8 +307,7 @@ class WireFormatTest {
                 entries.add(new PayloadReader.Block(
                         block.streamId(),
                         block.start(),
-                        block.codec(),
-                        List.of(),
+                        block.codec(), NO_RECORDS,
                         block.next(),
                         block.endOffset(),
                         block.credit()));

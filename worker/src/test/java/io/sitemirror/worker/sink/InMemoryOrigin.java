@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.feed.TestRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
@@ -217,8 +218,7 @@ final class InMemoryOrigin {
                                 record -> ProduceBatch.getMaxRecordSize(record.key(), record.value(), record.headers()))
                         .sum();
                 credit += size;
-                listener.onBlock(new RecordBlock(
-                        records, codec, position, log.get(log.size() - 1).offset() + 1, size));
+                listener.onBlock(new RecordBlock(TestRecords.packRecords(records), codec, position, log.get(log.size() - 1).offset() + 1, size));
                 scheduleDelivery();
             }
         }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.feed.TestRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
@@ -89,7 +90,7 @@ class RecordQueueTest {
 
     private static RecordBlock createBlock(long recordOffset, long nextOffset) {
         return new RecordBlock(
-                List.of(new OriginRecord(recordOffset, 0, 1, null, null, new Header[0])),
+                TestRecords.packRecords(List.of(new OriginRecord(recordOffset, 0, 1, null, null, new Header[0]))),
                 "none",
                 createPosition(nextOffset),
                 nextOffset,

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.produce;
 
+import java.util.function.IntFunction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -13,12 +14,16 @@ import org.apache.kafka.common.protocol.Writable;
 /**
  * A produce request body that Kafka's codec serializes into one direct buffer.
  *
- * <p>Kafka would send two heap buffers per batch. The JDK stages each in a direct buffer of its own, and with TLS each
+ * <p>Kafka would send two buffers per batch, and with TLS each
  * costs a TLS record and a system call; see {@code journal/produce-batching.md}.
  */
 final class ContiguousProduceData extends ProduceRequestData {
-    private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
-    private int serializedSize;
+    private final IntFunction<ByteBuffer> allocator;
+private int serializedSize;
+
+ContiguousProduceData(IntFunction<ByteBuffer> allocator) {
+this.allocator = allocator;
+}
 
     @Override
     public void addSize(MessageSizeAccumulator size, ObjectSerializationCache cache, short version) {
@@ -30,16 +35,10 @@ final class ContiguousProduceData extends ProduceRequestData {
 
     @Override
     public void write(Writable writable, ObjectSerializationCache cache, short version) {
-        releaseBuffer();
-        buffer = ByteBufAllocator.DEFAULT.directBuffer(serializedSize);
-        ByteBuffer bytes = buffer.nioBuffer(0, serializedSize);
+        ByteBuffer bytes = allocator.apply(serializedSize);
         super.write(new ByteBufferAccessor(bytes.duplicate()), cache, version);
         writable.writeByteBuffer(bytes);
     }
 
-    /** Frees the serialized body, after the response has arrived or the connection has been closed. */
-    void releaseBuffer() {
-        buffer.release();
-        buffer = Unpooled.EMPTY_BUFFER;
-    }
+    
 }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.produce;
 
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.nio.ByteBuffer;
 import java.util.function.UnaryOperator;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A non-transactional record batch. It may be encoded only when it is sent, so that a queued batch takes no memory.
  *
  * @param maxSize about the encoded size in bytes, or the size before compression
- * @param encoder returns the batch in Kafka's format, with the same records each time; it may use its argument, a heap buffer of {@code maxSize} bytes
+ * @param encoder returns the batch in Kafka's format, with the same records each time; it may use its argument, a buffer of {@code maxSize} bytes
  */
 public record ProduceBatch(
         ProducerIdentity producer, int baseSequence, int recordCount, int maxSize, UnaryOperator<ByteBuffer> encoder) {
@@ -30,6 +31,11 @@ public record ProduceBatch(
     /** Returns an upper bound of a record's encoded size before compression. */
     public static int getMaxRecordSize(@Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
         return DefaultRecord.sizeInBytes(Integer.MAX_VALUE, Long.MAX_VALUE, key, value, headers);
+    }
+
+    /** Returns such a bound from the bytes of key, value and headers together. */
+    public static int getMaxRecordSize(int dataSize, int headerCount) {
+        return DefaultRecord.MAX_RECORD_OVERHEAD + dataSize + ByteUtils.sizeOfVarint(headerCount) + 2 * (1 + headerCount) * ByteUtils.sizeOfVarint(dataSize);
     }
 
     /** Creates a header, for which Kafka has no public class. */
@@ -53,6 +59,7 @@ public record ProduceBatch(
         private final int baseSequence;
         private final CompressionType codec;
         private final MemoryRecordsBuilder records;
+private final ByteBuffer buffer;
 
         /**
          * Starts a batch.
@@ -64,13 +71,13 @@ public record ProduceBatch(
             this(producer, baseSequence, codec, ByteBuffer.allocate(expectedSize));
         }
 
-        /** Starts a batch in the heap buffer {@code buffer}, which is replaced if it is too small. */
+        /** Starts a batch in {@code buffer}, which is replaced if it is too small. A thread builds one batch at a time. */
         public Builder(ProducerIdentity producer, int baseSequence, String codec, ByteBuffer buffer) {
             this.producer = producer;
             this.baseSequence = baseSequence;
             this.codec = CompressionType.forName(codec);
-            records = MemoryRecords.builder(
-                    buffer,
+            this.buffer = buffer;
+records = MemoryRecords.builder(BatchCompressor.supportsCodec(this.codec) ? BatchCompressor.getInputBuffer() : buffer,
                     RecordBatch.MAGIC_VALUE_V2,
                     selectCompression(this.codec),
                     TimestampType.CREATE_TIME,
@@ -98,7 +105,7 @@ public record ProduceBatch(
 
         public ByteBuffer buildBytes() {
             return BatchCompressor.supportsCodec(codec)
-                    ? BatchCompressor.compressBatch(records.build(), codec)
+                    ? BatchCompressor.compressBatch(records.build(), codec, buffer)
                     : records.build().buffer();
         }
 

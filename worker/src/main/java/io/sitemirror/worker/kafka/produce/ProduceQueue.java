@@ -1,5 +1,9 @@
 package io.sitemirror.worker.kafka.produce;
 
+import org.apache.kafka.common.message.ProduceRequestData;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.EpochEndQuery;
@@ -68,11 +72,13 @@ final class ProduceQueue {
     private final KafkaEventLoop eventLoop;
     private final BrokerClient brokers;
     private final int brokerId;
+private final boolean bulk;
 
     /** Creates a queue; the two values of {@code bulk} select disjoint connections. */
     ProduceQueue(KafkaEventLoop eventLoop, int brokerId, boolean bulk) {
         this.eventLoop = eventLoop;
         this.brokerId = brokerId;
+this.bulk = bulk;
         brokers = eventLoop.getBrokerClient();
         ConnectionRange connections = bulk ? ConnectionRange.BULK_PRODUCE : ConnectionRange.PRODUCE;
         IntStream.range(connections.getFirstIndex(), connections.getFirstIndex() + connections.getCount())
@@ -97,7 +103,10 @@ final class ProduceQueue {
     }
 
     private final class Request {
-        private final ContiguousProduceData data = new ContiguousProduceData();
+        private final List<ByteBuf> buffers = new ArrayList<>(2);
+/** Large batches are sent from where they were encoded. */
+private final ProduceRequestData data = bulk ? new ProduceRequestData() : new ContiguousProduceData(this::allocateBuffer);
+
         private final Map<Uuid, TopicProduceData> topics = new HashMap<>();
         private final Map<TopicPartition, Append> appends = new LinkedHashMap<>();
         private final int connectionIndex;
@@ -192,6 +201,17 @@ final class ProduceQueue {
             onFailure(error);
         }
 
+        private ByteBuffer allocateBuffer(int bufferSize) {
+            ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(bufferSize);
+            buffers.add(buffer);
+            return buffer.nioBuffer(0, bufferSize);
+        }
+
+        /** Frees the buffers, after the response has arrived or the connection has been closed. */
+        private void releaseBuffers() {
+            buffers.forEach(ByteBuf::release);
+        }
+
         private void releaseConnection() {
             idleConnections.push(connectionIndex);
             sendRequests();
@@ -199,7 +219,7 @@ final class ProduceQueue {
 
         private void send() {
             sentNanos = eventLoop.getNanoTime();
-            batchBuffer = brokers.getBuffers().tryAllocate(Math.toIntExact(size));
+            batchBuffer = allocateBuffer(Math.toIntExact(size));
             appends.values().forEach(this::encodeAppend);
             // The broker's timeout is the shorter one, so that it reports the partitions that did replicate.
             data.setAcks((short) -1).setTimeoutMs(brokers.getRequestTimeoutMs() / 2);
@@ -207,8 +227,7 @@ final class ProduceQueue {
         }
 
         private void onResponse(ProduceResponse response) {
-            data.releaseBuffer();
-            brokers.getBuffers().release(batchBuffer);
+            releaseBuffers();
             for (TopicProduceResponse topic : response.data().responses()) {
                 // From version 13, responses have topic IDs instead of names.
                 TopicProduceData requestedTopic = topics.get(topic.topicId());
@@ -247,7 +266,7 @@ final class ProduceQueue {
 
         private void onFailure(KafkaException error) {
             connectedNanos.remove(connectionIndex);
-            data.releaseBuffer();
+            releaseBuffers();
             idleConnections.add(connectionIndex);
             // Their partitions may have other leaders by now, and each request to this broker could take a timeout.
             List<Append> rejectedAppends = List.copyOf(unsentAppends);

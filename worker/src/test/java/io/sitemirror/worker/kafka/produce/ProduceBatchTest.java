@@ -15,6 +15,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ProduceBatchTest {
     @ParameterizedTest
+    @ValueSource(ints = {0, 1, 63, 64, 10_000})
+    void boundsTheEncodedSizeByTheDataSize(int size) {
+        ByteBuffer field = ByteBuffer.allocate(size);
+        Header[] headers = new Header[size];
+        Arrays.fill(headers, ProduceBatch.createHeader("k".repeat(size), field.array()));
+
+        assertThat(ProduceBatch.getMaxRecordSize(2 * size * (1 + headers.length), headers.length))
+                .isGreaterThanOrEqualTo(ProduceBatch.getMaxRecordSize(field, field, headers));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
     void encodesConsecutiveBatchesThatKafkaDecodesIndependently(String codec) {
         Random random = new Random(1);

@@ -1,0 +1,34 @@
+package io.sitemirror.worker.feed;
+
+import org.apache.kafka.common.header.Header;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** Creates the records of a block without a payload. */
+public final class TestRecords {
+    private TestRecords() {}
+
+    public static PackedRecords packRecords(List<OriginRecord> records) {
+        PackedRecords.Builder builder = new PackedRecords.Builder();
+        ByteBuf bytes = Unpooled.buffer();
+        for (OriginRecord record : records) {
+            for (Header header : record.headers()) {
+                builder.addHeader(appendField(UTF_8.encode(header.key()), bytes), appendField(header.value() == null ? null : ByteBuffer.wrap(header.value()), bytes));
+            }
+            builder.addRecord(record.offset(), record.leaderEpoch(), record.timestamp(), appendField(record.key(), bytes), appendField(record.value(), bytes));
+        }
+        return builder.build(bytes.array());
+    }
+
+    private static long appendField(ByteBuffer field, ByteBuf bytes) {
+        if (field == null) {
+            return PackedRecords.NULL_SPAN;
+        }
+        long span = PackedRecords.createSpan(bytes.writerIndex(), field.remaining());
+        bytes.writeBytes(field.duplicate());
+        return span;
+    }
+}
