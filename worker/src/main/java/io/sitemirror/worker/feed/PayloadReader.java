@@ -7,7 +7,6 @@ import io.sitemirror.worker.proto.FeedEvent;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /**
  * Parses the payloads of one connection. Every allocation is first charged to the block's bounded credit. Blocks own

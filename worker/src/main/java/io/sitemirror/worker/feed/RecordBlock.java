@@ -1,7 +1,6 @@
 package io.sitemirror.worker.feed;
 
 import io.sitemirror.client.OriginPosition;
-import java.util.List;
 
 /**
  * All committed records of one partition between the end of the previous block and {@code nextPosition}.
@@ -12,5 +11,4 @@ import java.util.List;
  * @param endOffset the origin's last stable offset when the block was read
  * @param size the flow-control credit in bytes that the block consumed
  */
-public record RecordBlock(
-        PackedRecords records, String codec, OriginPosition nextPosition, long endOffset, int size) {}
+public record RecordBlock(PackedRecords records, String codec, OriginPosition nextPosition, long endOffset, int size) {}

@@ -17,12 +17,17 @@ public final class TopicMetadata extends Metadata {
     private static final long REFRESH_BACKOFF_MS = 50;
     private static final long MAX_REFRESH_BACKOFF_MS = 500;
     private static final long MAX_AGE_MS = 30_000;
+    /** An update rebuilds the state of every partition. */
+    private static final long BACKOFF_MICROS_PER_PARTITION = 20;
+    /** Below the time after which {@link StallMonitor} takes a missing response for a frozen broker. */
+    private static final long MAX_SIZE_BACKOFF_MS = 700;
 
     private final Set<String> topics = new HashSet<>();
     private final List<Runnable> updateListeners = new CopyOnWriteArrayList<>();
     private final MaxLeaderEpochs maxEpochs = new MaxLeaderEpochs();
     private ObjIntConsumer<TopicIdPartition> epochDecreaseListener = (partition, maxEpoch) -> {};
     private int notifiedVersion;
+    private long nextUpdateNanos = System.nanoTime();
 
     /** NetworkClient has at most one metadata request in flight. */
     private long lastRequestNanos = System.nanoTime();
@@ -55,7 +60,18 @@ public final class TopicMetadata extends Metadata {
             int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMs) {
         super.update(requestVersion, response, isPartialUpdate, nowMs);
         answeredRequestNanos = lastRequestNanos;
+        long partitionCount = response.data().topics().stream()
+                .mapToLong(topic -> topic.partitions().size())
+                .sum();
+        nextUpdateNanos = System.nanoTime()
+                + Math.min(partitionCount * BACKOFF_MICROS_PER_PARTITION, MAX_SIZE_BACKOFF_MS * 1_000) * 1_000;
         response.data().topics().forEach(topic -> maxEpochs.recordTopic(topic, epochDecreaseListener));
+    }
+
+    /** Keeps the retries of a failing partition from occupying a loop that has many partitions. */
+    @Override
+    public synchronized long timeToAllowUpdate(long nowMs) {
+        return Math.max(super.timeToAllowUpdate(nowMs), (nextUpdateNanos - System.nanoTime()) / 1_000_000);
     }
 
     /** Runs {@code listener} on the event loop after each metadata response. Any thread may call this method. */

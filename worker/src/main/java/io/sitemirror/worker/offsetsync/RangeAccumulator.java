@@ -10,9 +10,9 @@ final class RangeAccumulator {
     private long emptyFromOffset;
     /** The current length of the last range, or 0 if that range must not be extended. */
     private long openRecordCount;
-// Where the last range ends at the origin. Reading that from the list would cost three cache misses per record.
-private int openLeaderEpoch;
-private long nextOriginOffset;
+    // Where the last range ends at the origin. Reading that from the list would cost three cache misses per record.
+    private int openLeaderEpoch;
+    private long nextOriginOffset;
 
     /** Continues after {@code initialRanges}; the copy has no record from {@code emptyFromOffset} to the next one added. */
     RangeAccumulator(List<OffsetRange> initialRanges, long emptyFromOffset, int maxRangeCount) {
@@ -50,8 +50,8 @@ private long nextOriginOffset;
             evictRanges(ranges, maxRangeCount);
         }
         openRecordCount++;
-openLeaderEpoch = originLeaderEpoch;
-nextOriginOffset = originOffset + 1;
+        openLeaderEpoch = originLeaderEpoch;
+        nextOriginOffset = originOffset + 1;
         emptyFromOffset = copyOffset + 1;
     }
 
@@ -82,7 +82,10 @@ nextOriginOffset = originOffset + 1;
     }
 
     private boolean extendsLastRange(long copyOffset, int originLeaderEpoch, long originOffset) {
-        return openRecordCount > 0 && copyOffset == emptyFromOffset && originLeaderEpoch == openLeaderEpoch && originOffset == nextOriginOffset;
+        return openRecordCount > 0
+                && copyOffset == emptyFromOffset
+                && originLeaderEpoch == openLeaderEpoch
+                && originOffset == nextOriginOffset;
     }
 
     private void updateLastRange() {

@@ -1,19 +1,14 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.feed.OriginRecord;
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.header.Header;
-import org.jspecify.annotations.Nullable;
-
 /** What this worker has appended for one origin since it started. */
 final class FlowCounters {
     private long recordCount;
     private long byteCount;
 
     void addRecord(int size) {
-recordCount++;
-byteCount += size;
-}
+        recordCount++;
+        byteCount += size;
+    }
 
     long getRecordCount() {
         return recordCount;
@@ -22,6 +17,4 @@ byteCount += size;
     long getByteCount() {
         return byteCount;
     }
-
-    
 }

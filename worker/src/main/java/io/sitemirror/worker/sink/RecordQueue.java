@@ -1,14 +1,13 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.feed.FeedListener;
 import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.OriginFeed;
-import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.OtherLastRecord;
+import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
@@ -267,9 +266,10 @@ final class RecordQueue implements FeedListener {
                 continue;
             }
             PackedRecords records = block.records();
-int index = headRecordIndex++;
-recorder.recordAppend(baseOffset + acknowledgedCount++, records.getLeaderEpoch(index), records.getOffset(index));
-counters.addRecord(records.getDataSize(index));
+            int index = headRecordIndex++;
+            recorder.recordAppend(
+                    baseOffset + acknowledgedCount++, records.getLeaderEpoch(index), records.getOffset(index));
+            counters.addRecord(records.getDataSize(index));
             if (acknowledgedCount == recordCount) {
                 lastCopiedRecord = RecordFingerprint.of(block.nextPosition().topicId(), records.get(index));
                 position = lastCopiedRecord.coordinates().getNextPosition();

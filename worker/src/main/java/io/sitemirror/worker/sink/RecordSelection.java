@@ -1,14 +1,13 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
@@ -20,9 +19,9 @@ final class RecordSelection {
     private static final int ORIGIN_HEADER_SIZE = OriginHeader.KEY.length() + OriginHeader.SIZE + 4;
 
     /** A part of a block, so that a queued batch has no objects per record. */
-private record Range(PackedRecords records, int startIndex, int endIndex) {}
+    private record Range(PackedRecords records, int startIndex, int endIndex) {}
 
-private final List<Range> ranges = new ArrayList<>(1);
+    private final List<Range> ranges = new ArrayList<>(1);
 
     private final int maxSize;
     private Uuid topicId = Uuid.ZERO_UUID;
@@ -40,23 +39,24 @@ private final List<Range> ranges = new ArrayList<>(1);
     boolean addRecords(RecordBlock block, int firstIndex) {
         topicId = block.nextPosition().topicId();
         PackedRecords records = block.records();
-int index = firstIndex;
-for (; index < records.size(); index++) {
-int recordSize = ProduceBatch.getMaxRecordSize(records.getDataSize(index), records.getHeaderCount(index)) + ORIGIN_HEADER_SIZE;
+        int index = firstIndex;
+        for (; index < records.size(); index++) {
+            int recordSize = ProduceBatch.getMaxRecordSize(records.getDataSize(index), records.getHeaderCount(index))
+                    + ORIGIN_HEADER_SIZE;
             if (recordSize > maxSize - size && recordCount > 0) {
                 break;
             }
-            
+
             recordCount++;
             size += recordSize;
             maxTimestamp = Math.max(maxTimestamp, records.getTimestamp(index));
-}
-// Ending the batch at each change of codec would cost a round trip per batch of interleaved producers.
-if (index > firstIndex && codec.equals(NO_CODEC)) {
-codec = block.codec();
-}
-ranges.add(new Range(records, firstIndex, index));
-return index == records.size();
+        }
+        // Ending the batch at each change of codec would cost a round trip per batch of interleaved producers.
+        if (index > firstIndex && codec.equals(NO_CODEC)) {
+            codec = block.codec();
+        }
+        ranges.add(new Range(records, firstIndex, index));
+        return index == records.size();
     }
 
     /** Returns an upper bound of the batch's size before compression. */
@@ -81,16 +81,16 @@ return index == records.size();
     private ByteBuffer encodeBatch(ProducerIdentity producer, int baseSequence, ByteBuffer buffer) {
         ProduceBatch.Builder batch = new ProduceBatch.Builder(producer, baseSequence, codec, buffer);
         for (Range range : ranges) {
-for (int index = range.startIndex(); index < range.endIndex(); index++) {
-encodeRecord(range.records().get(index), batch);
-}
-}
+            for (int index = range.startIndex(); index < range.endIndex(); index++) {
+                encodeRecord(range.records().get(index), batch);
+            }
+        }
         return batch.buildBytes();
     }
 
     private void encodeRecord(OriginRecord record, ProduceBatch.Builder batch) {
         Header[] headers = new Header[record.headers().length + 1];
-System.arraycopy(record.headers(), 0, headers, 0, headers.length - 1);
+        System.arraycopy(record.headers(), 0, headers, 0, headers.length - 1);
         headers[headers.length - 1] = ProduceBatch.createHeader(
                 OriginHeader.KEY, new OriginHeader(topicId, record.leaderEpoch(), record.offset()).encode());
         batch.addRecord(record.timestamp(), record.key(), record.value(), headers);

@@ -1,11 +1,12 @@
 package io.sitemirror.worker.feed;
 
-import org.apache.kafka.common.header.Header;
-import io.netty.buffer.Unpooled;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.apache.kafka.common.header.Header;
 
 /** Creates the records of a block without a payload. */
 public final class TestRecords {
@@ -16,9 +17,16 @@ public final class TestRecords {
         ByteBuf bytes = Unpooled.buffer();
         for (OriginRecord record : records) {
             for (Header header : record.headers()) {
-                builder.addHeader(appendField(UTF_8.encode(header.key()), bytes), appendField(header.value() == null ? null : ByteBuffer.wrap(header.value()), bytes));
+                builder.addHeader(
+                        appendField(UTF_8.encode(header.key()), bytes),
+                        appendField(header.value() == null ? null : ByteBuffer.wrap(header.value()), bytes));
             }
-            builder.addRecord(record.offset(), record.leaderEpoch(), record.timestamp(), appendField(record.key(), bytes), appendField(record.value(), bytes));
+            builder.addRecord(
+                    record.offset(),
+                    record.leaderEpoch(),
+                    record.timestamp(),
+                    appendField(record.key(), bytes),
+                    appendField(record.value(), bytes));
         }
         return builder.build(bytes.array());
     }

@@ -28,7 +28,7 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
 class WireFormatTest {
-private static final PackedRecords NO_RECORDS = TestRecords.packRecords(List.of());
+    private static final PackedRecords NO_RECORDS = TestRecords.packRecords(List.of());
 
     @Property(tries = 100)
     void decodesWhatWasEncoded(@ForAll long seed) throws IOException {
@@ -307,7 +307,8 @@ private static final PackedRecords NO_RECORDS = TestRecords.packRecords(List.of(
                 entries.add(new PayloadReader.Block(
                         block.streamId(),
                         block.start(),
-                        block.codec(), NO_RECORDS,
+                        block.codec(),
+                        NO_RECORDS,
                         block.next(),
                         block.endOffset(),
                         block.credit()));

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.feed.TestRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
@@ -12,6 +11,7 @@ import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.feed.TestRecords;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.topic.OriginTopic;
@@ -218,7 +218,12 @@ final class InMemoryOrigin {
                                 record -> ProduceBatch.getMaxRecordSize(record.key(), record.value(), record.headers()))
                         .sum();
                 credit += size;
-                listener.onBlock(new RecordBlock(TestRecords.packRecords(records), codec, position, log.get(log.size() - 1).offset() + 1, size));
+                listener.onBlock(new RecordBlock(
+                        TestRecords.packRecords(records),
+                        codec,
+                        position,
+                        log.get(log.size() - 1).offset() + 1,
+                        size));
                 scheduleDelivery();
             }
         }

@@ -1,12 +1,12 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.feed.TestRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.feed.TestRecords;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.status.Problem;
 import java.lang.reflect.Proxy;

@@ -1,15 +1,14 @@
 package io.sitemirror.worker.kafka.produce;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
-import java.util.Arrays;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
-import java.io.ByteArrayOutputStream;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -23,11 +22,11 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 final class BatchCompressor {
     private static final ThreadLocal<BatchCompressor> INSTANCE = ThreadLocal.withInitial(BatchCompressor::new);
     private static final byte[] LZ4_END_MARK = new byte[Integer.BYTES];
-private static final int BUFFER_SIZE = 1 << 20;
+    private static final int BUFFER_SIZE = 1 << 20;
 
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(CompressionType.ZSTD.defaultLevel());
     private final byte[] input = new byte[BUFFER_SIZE];
-private final FastByteArrayOutputStream output = new FastByteArrayOutputStream();
+    private final FastByteArrayOutputStream output = new FastByteArrayOutputStream();
     private final OutputStream lz4;
     private final byte[] lz4FrameHeader;
 
@@ -51,7 +50,8 @@ private final FastByteArrayOutputStream output = new FastByteArrayOutputStream()
 
     /** Returns the only batch of {@code uncompressed} in a supported {@code codec}, in {@code buffer} if it fits. */
     static ByteBuffer compressBatch(MemoryRecords uncompressed, CompressionType codec, ByteBuffer buffer) {
-        ByteBuffer records = uncompressed.buffer().position(ProduceBatch.HEADER_SIZE).slice();
+        ByteBuffer records =
+                uncompressed.buffer().position(ProduceBatch.HEADER_SIZE).slice();
         ByteBuffer output = INSTANCE.get().compressRecords(records, codec, buffer);
         DefaultRecordBatch batch = (DefaultRecordBatch) uncompressed.firstBatch();
         DefaultRecordBatch.writeHeader(
@@ -104,6 +104,7 @@ private final FastByteArrayOutputStream output = new FastByteArrayOutputStream()
 
     private void compressZstd(ByteBuffer records) {
         output.array = ByteArrays.grow(output.array, Math.toIntExact(Zstd.compressBound(records.remaining())), 0);
-        output.length = zstd.compressByteArray(output.array, 0, output.array.length, records.array(), records.arrayOffset(), records.remaining());
+        output.length = zstd.compressByteArray(
+                output.array, 0, output.array.length, records.array(), records.arrayOffset(), records.remaining());
     }
 }

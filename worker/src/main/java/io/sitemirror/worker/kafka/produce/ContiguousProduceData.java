@@ -1,10 +1,7 @@
 package io.sitemirror.worker.kafka.produce;
 
-import java.util.function.IntFunction;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.MessageSizeAccumulator;
@@ -19,11 +16,11 @@ import org.apache.kafka.common.protocol.Writable;
  */
 final class ContiguousProduceData extends ProduceRequestData {
     private final IntFunction<ByteBuffer> allocator;
-private int serializedSize;
+    private int serializedSize;
 
-ContiguousProduceData(IntFunction<ByteBuffer> allocator) {
-this.allocator = allocator;
-}
+    ContiguousProduceData(IntFunction<ByteBuffer> allocator) {
+        this.allocator = allocator;
+    }
 
     @Override
     public void addSize(MessageSizeAccumulator size, ObjectSerializationCache cache, short version) {
@@ -39,6 +36,4 @@ this.allocator = allocator;
         super.write(new ByteBufferAccessor(bytes.duplicate()), cache, version);
         writable.writeByteBuffer(bytes);
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.kafka.produce;
 
-import org.apache.kafka.common.utils.internals.ByteUtils;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.nio.ByteBuffer;
 import java.util.function.UnaryOperator;
@@ -15,6 +14,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,10 @@ public record ProduceBatch(
 
     /** Returns such a bound from the bytes of key, value and headers together. */
     public static int getMaxRecordSize(int dataSize, int headerCount) {
-        return DefaultRecord.MAX_RECORD_OVERHEAD + dataSize + ByteUtils.sizeOfVarint(headerCount) + 2 * (1 + headerCount) * ByteUtils.sizeOfVarint(dataSize);
+        return DefaultRecord.MAX_RECORD_OVERHEAD
+                + dataSize
+                + ByteUtils.sizeOfVarint(headerCount)
+                + 2 * (1 + headerCount) * ByteUtils.sizeOfVarint(dataSize);
     }
 
     /** Creates a header, for which Kafka has no public class. */
@@ -59,7 +62,7 @@ public record ProduceBatch(
         private final int baseSequence;
         private final CompressionType codec;
         private final MemoryRecordsBuilder records;
-private final ByteBuffer buffer;
+        private final ByteBuffer buffer;
 
         /**
          * Starts a batch.
@@ -77,7 +80,8 @@ private final ByteBuffer buffer;
             this.baseSequence = baseSequence;
             this.codec = CompressionType.forName(codec);
             this.buffer = buffer;
-records = MemoryRecords.builder(BatchCompressor.supportsCodec(this.codec) ? BatchCompressor.getInputBuffer() : buffer,
+            records = MemoryRecords.builder(
+                    BatchCompressor.supportsCodec(this.codec) ? BatchCompressor.getInputBuffer() : buffer,
                     RecordBatch.MAGIC_VALUE_V2,
                     selectCompression(this.codec),
                     TimestampType.CREATE_TIME,

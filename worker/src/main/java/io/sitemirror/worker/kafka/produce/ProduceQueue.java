@@ -1,15 +1,14 @@
 package io.sitemirror.worker.kafka.produce;
 
-import org.apache.kafka.common.message.ProduceRequestData;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
+import io.netty.buffer.ByteBufAllocator;
 import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.EpochEndQuery;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -72,13 +72,13 @@ final class ProduceQueue {
     private final KafkaEventLoop eventLoop;
     private final BrokerClient brokers;
     private final int brokerId;
-private final boolean bulk;
+    private final boolean bulk;
 
     /** Creates a queue; the two values of {@code bulk} select disjoint connections. */
     ProduceQueue(KafkaEventLoop eventLoop, int brokerId, boolean bulk) {
         this.eventLoop = eventLoop;
         this.brokerId = brokerId;
-this.bulk = bulk;
+        this.bulk = bulk;
         brokers = eventLoop.getBrokerClient();
         ConnectionRange connections = bulk ? ConnectionRange.BULK_PRODUCE : ConnectionRange.PRODUCE;
         IntStream.range(connections.getFirstIndex(), connections.getFirstIndex() + connections.getCount())
@@ -104,8 +104,9 @@ this.bulk = bulk;
 
     private final class Request {
         private final List<ByteBuf> buffers = new ArrayList<>(2);
-/** Large batches are sent from where they were encoded. */
-private final ProduceRequestData data = bulk ? new ProduceRequestData() : new ContiguousProduceData(this::allocateBuffer);
+        /** Large batches are sent from where they were encoded. */
+        private final ProduceRequestData data =
+                bulk ? new ProduceRequestData() : new ContiguousProduceData(this::allocateBuffer);
 
         private final Map<Uuid, TopicProduceData> topics = new HashMap<>();
         private final Map<TopicPartition, Append> appends = new LinkedHashMap<>();
