@@ -49,7 +49,7 @@ public final class Sink implements AutoCloseable {
         KafkaEventLoop eventLoop = clients.startEventLoop("sink");
         Sink sink = new Sink(eventLoop);
         eventLoop.execute(() -> {
-            LogReader reader = BrokerLogReader.createForTakeovers(eventLoop, FETCH_INTERVAL);
+            LogReader reader = new BrokerLogReader(eventLoop, FETCH_INTERVAL);
             LinkFeed feed = LinkFeed.start(site, eventLoop, transport, membership.getAssignments(), problems);
             SinkContext context = new SinkContext(
                     eventLoop,

@@ -228,10 +228,14 @@ final class FrameSender {
             readyStreams.chargeTurn(blockSize);
             sizesByTopic.addTo(stream.getTopic(), blockSize);
         }
-        // Each job waits for two threads, so only large ones fill a fast link from a busy machine.
+        // Each job waits for two threads, so only large ones fill a fast link from a busy machine. They stay large
+        // through a late fetch.
         int size = payload.readableBytes();
-        fullPayloadSize = Math.max(
-                MIN_FULL_PAYLOAD_SIZE, Math.min(MAX_FULL_PAYLOAD_SIZE, Math.min(size, fullPayloadSize) * 3 / 2));
+        if (size >= fullPayloadSize) {
+            fullPayloadSize = Math.min(MAX_FULL_PAYLOAD_SIZE, fullPayloadSize * 3 / 2);
+        } else if (backlog.getUnwrittenBytes() < fullPayloadSize) {
+            fullPayloadSize = Math.max(MIN_FULL_PAYLOAD_SIZE, Math.min(fullPayloadSize, size * 3 / 2));
+        }
         if (size < MIN_FULL_PAYLOAD_SIZE && sentCredit > previousCredit) {
             nextLivePayloadNanos = scheduler.getNanoTime() + MIN_LIVE_PAYLOAD_INTERVAL.toNanos();
         }

@@ -146,7 +146,7 @@ final class BrokerCursor implements LogCursor {
             retry.scheduleWithoutLeader(partition.topic(), key.topicId());
         } else {
             leader = current;
-            context.getFetchers(leader.brokerId(), isolation).selectCatchUp().addCursor(this);
+            context.selectCatchUpFetcher(leader.brokerId(), isolation).addCursor(this);
         }
     }
 

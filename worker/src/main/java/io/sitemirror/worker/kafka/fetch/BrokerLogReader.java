@@ -19,9 +19,6 @@ import org.apache.kafka.common.TopicPartition;
 public final class BrokerLogReader implements LogReader {
     private static final int LOOKUP_CONNECTION_INDEX = ConnectionRange.LOOKUP.getFirstIndex();
 
-    /** The broker prepares one response while the other is being received. */
-    private static final int DEFAULT_CATCH_UP_FETCHER_COUNT = 2;
-
     private final FetchContext context;
     private final OffsetLookup offsetLookup;
     private final OffsetLookup committedOffsetLookup;
@@ -34,20 +31,11 @@ public final class BrokerLogReader implements LogReader {
      * @param fetchInterval the minimum time between two fetches for cursors at the end of their logs
      */
     public BrokerLogReader(KafkaEventLoop eventLoop, Duration fetchInterval) {
-        this(eventLoop, fetchInterval, DEFAULT_CATCH_UP_FETCHER_COUNT);
-    }
-
-    private BrokerLogReader(KafkaEventLoop eventLoop, Duration fetchInterval, int catchUpFetcherCount) {
-        context = new FetchContext(eventLoop, fetchInterval, catchUpFetcherCount);
+        context = new FetchContext(eventLoop, fetchInterval);
         offsetLookup = new OffsetLookup(context, LOOKUP_CONNECTION_INDEX, IsolationLevel.READ_UNCOMMITTED);
         committedOffsetLookup = new OffsetLookup(context, LOOKUP_CONNECTION_INDEX, IsolationLevel.READ_COMMITTED);
         producerLookup = new ProducerLookup(context, LOOKUP_CONNECTION_INDEX);
         epochLookup = new EpochLookup(context, LOOKUP_CONNECTION_INDEX);
-    }
-
-    /** Creates a reader with the most concurrent fetches, for a takeover that reads many large tails on a busy loop. */
-    public static BrokerLogReader createForTakeovers(KafkaEventLoop eventLoop, Duration fetchInterval) {
-        return new BrokerLogReader(eventLoop, fetchInterval, ConnectionRange.UNCOMMITTED_FETCH.getCount() - 1);
     }
 
     @Override

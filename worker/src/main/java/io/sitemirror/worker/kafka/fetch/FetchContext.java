@@ -33,12 +33,22 @@ final class FetchContext {
     private static final long INITIAL_BACKOFF_MS = 10;
     private static final long MAX_BACKOFF_MS = 500;
 
+    /** The broker prepares one response while the other is being received. */
+    private static final int MIN_CATCH_UP_FETCHER_COUNT = 2;
+
+    private static final int TOTAL_CATCH_UP_FETCHER_COUNT = 18;
+
     record Leader(int brokerId, int epoch) {}
 
     /** The fetchers of one broker and isolation level. */
     record Fetchers(List<CatchUpFetcher> catchUps, TailFetcher tail) {
-        CatchUpFetcher selectCatchUp() {
-            return Collections.min(catchUps, Comparator.comparingInt(CatchUpFetcher::getCursorCount));
+        /** Many brokers provide concurrency by themselves, so fewer connections to each are used. */
+        CatchUpFetcher selectCatchUp(int brokerCount) {
+            int usableCount = Math.min(
+                    catchUps.size(),
+                    Math.max(MIN_CATCH_UP_FETCHER_COUNT, TOTAL_CATCH_UP_FETCHER_COUNT / Math.max(1, brokerCount)));
+            return Collections.min(
+                    catchUps.subList(0, usableCount), Comparator.comparingInt(CatchUpFetcher::getCursorCount));
         }
     }
 
@@ -50,13 +60,13 @@ final class FetchContext {
     private final TopicMetadata metadata;
     private final EpochRegressionCheck regressionCheck;
     private final TailSchedule tailSchedule;
-    private final int catchUpFetcherCount;
+
     private boolean restoreCheckPending;
 
-    FetchContext(KafkaEventLoop eventLoop, Duration fetchInterval, int catchUpFetcherCount) {
+    FetchContext(KafkaEventLoop eventLoop, Duration fetchInterval) {
         this.eventLoop = eventLoop;
         tailSchedule = new TailSchedule(fetchInterval);
-        this.catchUpFetcherCount = catchUpFetcherCount;
+
         metadata = eventLoop.getBrokerClient().getMetadata();
         regressionCheck = new EpochRegressionCheck(eventLoop.getBrokerClient());
         metadata.setEpochDecreaseListener(this::checkForRestoredCluster);
@@ -78,14 +88,19 @@ final class FetchContext {
         return decompressionBuffers;
     }
 
+    CatchUpFetcher selectCatchUpFetcher(int brokerId, IsolationLevel isolation) {
+        return getFetchers(brokerId, isolation)
+                .selectCatchUp(metadata.fetch().nodes().size());
+    }
+
     Fetchers getFetchers(int brokerId, IsolationLevel isolation) {
         return fetchers.computeIfAbsent(new FetchersKey(brokerId, isolation), key -> {
-            int firstIndex = (isolation == IsolationLevel.READ_COMMITTED
-                            ? ConnectionRange.COMMITTED_FETCH
-                            : ConnectionRange.UNCOMMITTED_FETCH)
-                    .getFirstIndex();
+            ConnectionRange range = isolation == IsolationLevel.READ_COMMITTED
+                    ? ConnectionRange.COMMITTED_FETCH
+                    : ConnectionRange.UNCOMMITTED_FETCH;
+            int firstIndex = range.getFirstIndex();
             return new Fetchers(
-                    IntStream.rangeClosed(1, catchUpFetcherCount)
+                    IntStream.range(1, range.getCount())
                             .mapToObj(index -> new CatchUpFetcher(this, brokerId, firstIndex + index, isolation))
                             .toList(),
                     new TailFetcher(this, brokerId, firstIndex, isolation, tailSchedule));
