@@ -1,5 +1,8 @@
 package io.sitemirror.worker.config;
 
+import java.time.format.ResolverStyle;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeFormatter;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
@@ -13,6 +16,15 @@ public record StartPosition(long timestampMs) {
     public static final StartPosition EARLIEST = new StartPosition(-2);
     public static final StartPosition LATEST = new StartPosition(-1);
 
+    private static final DateTimeFormatter TIMESTAMP_FORMAT = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .appendPattern("['T'][ ]")
+            .append(DateTimeFormatter.ISO_LOCAL_TIME)
+            .appendPattern("[ ][XXX][X]")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+
     static StartPosition parse(String text) {
         try {
             return switch (text.toLowerCase(Locale.ROOT)) {
@@ -21,7 +33,7 @@ public record StartPosition(long timestampMs) {
                 default ->
                     new StartPosition(Math.max(
                             0,
-                            OffsetDateTime.parse(text.replace(' ', 'T'))
+                            OffsetDateTime.parse(text, TIMESTAMP_FORMAT)
                                     .toInstant()
                                     .toEpochMilli()));
             };
