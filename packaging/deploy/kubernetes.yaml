@@ -15,7 +15,10 @@ spec:
     spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 20
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 10001
+        seccompProfile: {type: RuntimeDefault}
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
@@ -29,8 +32,8 @@ spec:
             - worker
             - --config=/etc/sitemirror/sitemirror.yaml
             - --site=north
-            # Workers of every site connect to this address.
-            - --advertise=$(POD_IP):7400
+            # Workers of every site connect to this address. The brackets admit both IPv4 and IPv6.
+            - --advertise=[$(POD_IP)]:7400
             - --http=0.0.0.0:7401
           env:
             - name: POD_IP
