@@ -64,6 +64,10 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <environmentVariables>
+            <!-- The optimizing compiler of each short-lived worker would take most of a small machine. -->
+            <SITEMIRROR_JAVA_OPTS>-XX:TieredStopAtLevel=1</SITEMIRROR_JAVA_OPTS>
+          </environmentVariables>
           <systemPropertyVariables>
             <release.name>${project.build.finalName}</release.name>
           </systemPropertyVariables>

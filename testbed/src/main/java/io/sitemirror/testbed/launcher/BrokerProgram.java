@@ -38,9 +38,9 @@ record BrokerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
                 "broker",
                 Map.of(
                         "REPLICATION_FACTOR",
-                        options.getReplicationFactor(),
+                        options.getReplicationFactor(node.site()),
                         "MIN_ISR",
-                        options.getReplicationFactor() / 2 + 1));
+                        options.getReplicationFactor(node.site()) / 2 + 1));
         if (options.jvmProfile() == JvmProfile.SMALL) {
             properties.putAll(Resources.readProperties("broker-small", Map.of()));
         }
@@ -59,7 +59,7 @@ record BrokerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
     }
 
     List<Node> listControllers(String site) {
-        return Node.listNodes(options, Role.BROKER, site).subList(0, options.getReplicationFactor());
+        return Node.listNodes(options, Role.BROKER, site).subList(0, options.getReplicationFactor(site));
     }
 
     /** Returns the addresses at which a client at {@code clientSite} reaches the brokers of {@code site}. */

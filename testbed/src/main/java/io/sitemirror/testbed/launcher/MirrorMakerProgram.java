@@ -113,7 +113,7 @@ record MirrorMakerProgram(
                 "HTTP_ADDRESS",
                 httpAddresses.apply(node),
                 "REPLICATION_FACTOR",
-                options.getReplicationFactor(),
+                options.getReplicationFactor(target),
                 "EXCLUDED_TOPICS",
                 "(" + String.join("|", Testbed.SITES) + ")[.].*,mm2.*[.]internal,__.*");
     }

@@ -13,7 +13,7 @@ record Node(Role role, String site, int index) {
     static List<Node> listNodes(TestbedOptions options, Role role, String site) {
         Testbed.requireSite(site);
         int nodeCount = switch (role) {
-            case BROKER -> options.brokerCount();
+            case BROKER -> options.getBrokerCount(site);
             case WORKER -> options.workerCount();
             case CHECKPOINT_WORKER -> options.replicator().isMirrorMaker() && options.checkpointTaskCount() > 0 ? 1 : 0;
             case CONTROLLER, SHAPER -> 0;

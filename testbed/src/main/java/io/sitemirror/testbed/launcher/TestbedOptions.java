@@ -11,6 +11,7 @@ import java.util.Map;
 public record TestbedOptions(
         Path directory,
         int brokerCount,
+        List<String> singleBrokerSites,
         int workerCount,
         long budgetBitsPerSecond,
         int basePort,
@@ -54,9 +55,13 @@ public record TestbedOptions(
         return brokerVersions.getOrDefault(site, CURRENT_BROKER_VERSION);
     }
 
+    int getBrokerCount(String site) {
+        return singleBrokerSites.contains(site) ? 1 : brokerCount;
+    }
+
     /** Returns the brokers' default replication factor, which is also the number of controllers. */
-    public int getReplicationFactor() {
-        return brokerCount >= 3 ? 3 : 1;
+    public int getReplicationFactor(String site) {
+        return getBrokerCount(site) >= 3 ? 3 : 1;
     }
 
     static void requireRange(String name, int value, int minimum, int maximum) {
@@ -74,6 +79,7 @@ public record TestbedOptions(
         private final Map<Role, List<String>> jvmOptions = new EnumMap<>(Role.class);
         private final Map<String, String> mirrorMakerProperties = new HashMap<>();
         private int brokerCount = 1;
+        private List<String> singleBrokerSites = List.of();
         private int workerCount = 2;
         private long budgetBitsPerSecond = 400_000_000;
         private int basePort;
@@ -90,6 +96,12 @@ public record TestbedOptions(
         /** Brokers per site. */
         public Builder brokerCount(int count) {
             brokerCount = count;
+            return this;
+        }
+
+        /** Sites that have one broker regardless of {@link #brokerCount}. */
+        public Builder singleBrokerSites(String... sites) {
+            singleBrokerSites = List.of(sites);
             return this;
         }
 
@@ -169,6 +181,7 @@ public record TestbedOptions(
             return new TestbedOptions(
                     directory,
                     brokerCount,
+                    singleBrokerSites,
                     workerCount,
                     budgetBitsPerSecond,
                     basePort,

@@ -42,6 +42,7 @@ class LostTailIT extends ThreeSiteTestBase {
     static void startTestbed() {
         testbed = Testbed.start(TestbedOptions.builder(Path.of("target", "lost-tail"))
                 .brokerCount(BROKERS.size())
+                .singleBrokerSites(EAST, Testbed.HARBOR)
                 .workerCount(1)
                 .brokerProperty("min.insync.replicas", "1")
                 .brokerProperty("broker.session.timeout.ms", "5000")
