@@ -211,7 +211,10 @@ final class FencedLog implements AppendListener {
         verifiedLeaderEpoch = scope.appender().getLeaderEpoch();
         operationStartNanos = scheduler.getNanoTime();
         GapScan gapScan = new GapScan(scope, end, writer, getPendingRecordCount(), result -> {
-            writer = nextWriter;
+            if (!nextWriter.equals(writer)) {
+                writer = nextWriter;
+                nextSequence = 0;
+            }
             onScanned(result, acknowledgedOffset);
         });
         if (!nextWriter.equals(writer)) {
