@@ -25,6 +25,35 @@ class PositionRecoveryTest extends PositionScenario {
     }
 
     @Test
+    void resumesAfterTheSourcesBrokersWereUnavailableForHalfAnHour() {
+        north.cluster.setFaultProbability(1);
+        north.commitPosition(GROUP, ORIGIN, 110);
+        mesh.advanceSeconds(1_800);
+        assertPositions(110, 100, 100);
+        assertThat(east.getStatus("north")).anyMatch(status -> status.ageMs() > 1_790_000);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+
+        assertPositions(110, 110, 110);
+    }
+
+    @Test
+    void translatesAStoredCheckpointAfterAStartWithBothOtherSitesDark() {
+        north.setEndOffset(ORIGIN, 2_000);
+        commitAndWait(north, 1_500);
+        assertPositions(1_500, 1_000, 1_000);
+        mesh.isolateSite(harbor);
+        harbor.killWorkers();
+        harbor.setEndOffset(ORIGIN, 2_000);
+
+        harbor.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertPositions(1_500, 1_000, 1_500);
+    }
+
+    @Test
     void openTransactionSurvivesATakeoverAndDelaysNoOtherGroup() {
         Consumer<Boolean> endTransaction =
                 north.coordinator.commitInTransaction("other", north.getPartition(ORIGIN), new OffsetAndMetadata(40));

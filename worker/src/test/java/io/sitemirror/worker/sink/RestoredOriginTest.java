@@ -91,6 +91,17 @@ class RestoredOriginTest {
         assertProblem(PartitionProblems.ORIGIN_DIVERGED, "offsets 5 to 9");
     }
 
+    @Test
+    void copiesNewRecordsIfRetentionEmptiedTheCopy() {
+        copyInitialRecords("delete", 10);
+        copy.deleteRecordsBefore(copy.getEndOffset());
+        origin.restoreSnapshot(0);
+        appendRecords(12);
+
+        assertEachRecordIsCopiedOnce();
+        assertProblem(PartitionProblems.ORIGIN_DIVERGED, "offsets 0 to 9");
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, 5})
     void copiesNewRecordsThatReuseTheOffsetsOfAnAbortedTransaction(long logStartOffset) {

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,6 +51,17 @@ class SinkTaskTest extends SinkScenario {
                         .collect(Collectors.toMap(
                                 LogRecord::offset,
                                 record -> SinkFixture.decodeHeader(record).offset())));
+    }
+
+    @Test
+    void switchesToTheBackfillIdWithoutFencingOtherPartitions() {
+        fixture.startOwner();
+        copyRecords(1);
+
+        origin.appendRecord(0, 1_000, 10);
+        copyRecords(0);
+
+        assertThat(fixture.getLog(1).getBatches(0, 100)).filteredOn(LogBatch::isMarker).hasSize(1);
     }
 
     @Test
@@ -147,9 +160,12 @@ class SinkTaskTest extends SinkScenario {
         copyRecords(1);
     }
 
-    @Test
-    void appendsRecreatedOriginTopicToSameCopy() {
+    @ParameterizedTest
+    @ValueSource(strings = {"earliest", "latest"})
+    void appendsRecreatedOriginTopicToSameCopy(String start) {
+        setRule("start: " + start);
         fixture.startOwner();
+        fixture.advanceMillis(200);
         copyRecords(5);
         List<OriginHeader> expected = new ArrayList<>(fixture.getExpectedHeaders(0));
 

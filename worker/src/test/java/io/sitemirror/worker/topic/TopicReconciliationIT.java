@@ -73,6 +73,8 @@ class TopicReconciliationIT {
                         "1234",
                         "message.timestamp.type",
                         "CreateTime",
+                        "message.timestamp.after.max.ms",
+                        Long.toString(Long.MAX_VALUE),
                         "message.timestamp.before.max.ms",
                         Long.toString(Long.MAX_VALUE))));
     }

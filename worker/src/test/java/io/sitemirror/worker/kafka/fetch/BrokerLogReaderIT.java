@@ -175,13 +175,15 @@ class BrokerLogReaderIT {
     }
 
     @Test
-    void neverReadsAnotherIncarnationOfItsTopic() throws Exception {
+    void neverCreatesOrReadsAnotherIncarnationOfItsTopic() throws Exception {
         TopicIdPartition original = fixture.createPartition(Map.of());
         fixture.sendValues(original, "old");
         RecordingCursor cursor = fixture.openCursor(new TopicIdPartition(Uuid.ZERO_UUID, original.topicPartition()), 0);
         cursor.waitForEvents("0:old");
 
         fixture.admin.deleteTopics(List.of(original.topic())).all().get();
+        waitUntil(() -> assertThat(cursor.errors).hasSizeGreaterThan(2));
+        assertThat(fixture.admin.listTopics().names().get()).doesNotContain(original.topic());
         TopicIdPartition recreated = fixture.createTopic(new NewTopic(original.topic(), 1, (short) 1));
         try (Producer<String, String> producer = fixture.createProducer(Map.of())) {
             waitUntil(() -> assertThat(cursor.errors)
