@@ -63,7 +63,8 @@ class LostTailIT extends ThreeSiteTestBase {
         testbed.killBroker(NORTH, 2);
         waitForInSyncReplicas(topics, List.of(1));
         sendInBothDirections("unclean", 2, "a2", "a3", "a4");
-        long firstLostOffset = north.readRecords("harbor.unclean", 0, 5).get(2).offset();
+        // The range starts after the last surviving record, which a fence marker may follow.
+        long firstLostOffset = north.readRecords("harbor.unclean", 0, 5).get(1).offset() + 1;
         long lastLostOffset = north.readRecords("harbor.unclean", 0, 5).get(4).offset();
 
         electUncleanly(topics, 1, 2);

@@ -1,12 +1,12 @@
 package io.sitemirror.worker.sink;
 
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
 import java.time.Duration;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,7 +25,9 @@ class FormerOwnerTest extends SinkScenario {
 
         copyRecords(1);
 
-        assertThat(fixture.getLog(0).getBatches(0, 100)).filteredOn(LogBatch::isMarker).hasSize(2);
+        assertThat(fixture.getLog(0).getBatches(0, 100))
+                .filteredOn(LogBatch::isMarker)
+                .hasSize(2);
     }
 
     @Test
@@ -62,7 +64,9 @@ class FormerOwnerTest extends SinkScenario {
         fixture.getLog(0).setAppendError(null);
         fixture.getLog(0).deleteRecordsBefore(Long.MAX_VALUE);
         for (int epoch = 1; epoch < successorEpoch; epoch++) {
-            fixture.cluster.createTransactionClient(fixture.simulation).initProducer(TRANSACTIONAL_ID, Duration.ofSeconds(30), producer -> {}, error -> {});
+            fixture.cluster
+                    .createTransactionClient(fixture.simulation)
+                    .initProducer(TRANSACTIONAL_ID, Duration.ofSeconds(30), producer -> {}, error -> {});
             fixture.advanceMillis(10);
         }
         fixture.startOwner();

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +31,8 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SinkTaskTest extends SinkScenario {
     @Test
@@ -61,7 +61,9 @@ class SinkTaskTest extends SinkScenario {
         origin.appendRecord(0, 1_000, 10);
         copyRecords(0);
 
-        assertThat(fixture.getLog(1).getBatches(0, 100)).filteredOn(LogBatch::isMarker).hasSize(1);
+        assertThat(fixture.getLog(1).getBatches(0, 100))
+                .filteredOn(LogBatch::isMarker)
+                .hasSize(1);
     }
 
     @Test
