@@ -31,6 +31,12 @@ Call that time R. A checkpoint waits for the running transaction and then for it
 The test has no clamped positions and reads take no time, so it shows neither the concurrent appends nor that a new owner now
 reads the stored state during its fence.
 
+## A regression
+
+The two appends of one transaction each need a verification, and a broker cancels the queued one with `NOT_ENOUGH_REPLICAS`. The
+simulation has no such rule for appends, and short tests never queued two. In a backlog, shards reloaded in a loop and the full-load demo
+reached an age of 108 s. The append is now retried with its sequence. The first retry also requested metadata, which took 18% of the thread.
+
 ## Not built
 
 - **The first transaction as the fence** saves 5 R at a target. The shard could then not export before that transaction's marker, which

@@ -20,6 +20,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -153,7 +154,9 @@ public final class BrokerGroupWriter implements GroupWriter {
                 .findFirst()
                 .ifPresentOrElse(
                         error -> {
-                            brokers.getMetadata().requestUpdate(false);
+                            if (error.exception() instanceof InvalidMetadataException) {
+                                brokers.getMetadata().requestUpdate(false);
+                            }
                             if (retryCount > 0 && TRANSIENT_APPEND_ERRORS.contains(error)) {
                                 eventLoop.schedule(
                                         RETRY_BACKOFF,
