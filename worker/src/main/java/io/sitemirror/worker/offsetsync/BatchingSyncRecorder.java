@@ -16,12 +16,16 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the progress of all changed partitions in one batch per {@link #PROGRESS_INTERVAL}, and a partition's
+ * Stores the progress of all changed partitions in one batch per progress interval, and a partition's
  * snapshot at a takeover, at a new segment, and within {@link #SNAPSHOT_INTERVAL} of any other change.
  */
 final class BatchingSyncRecorder implements SyncRecorder {
-    static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
+    
     static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(10);
+private static final long MIN_PROGRESS_INTERVAL_MS = 200;
+private static final long MAX_PROGRESS_INTERVAL_MS = 1_000;
+/** Every worker reads all of its site's progress from one broker. */
+private static final long MAX_SITE_ENTRIES_PER_MS = 75;
 
     private final Scheduler scheduler;
     private final LogReader reader;
@@ -81,7 +85,12 @@ final class BatchingSyncRecorder implements SyncRecorder {
         return closedMap.isAfter(storedMap) ? closedMap : storedMap;
     }
 
-    private void writeProgress() {
+    private Duration getProgressInterval() {
+long intervalMs = store.getIndex().getCopyCount() / MAX_SITE_ENTRIES_PER_MS;
+return Duration.ofMillis(Math.min(Math.max(MIN_PROGRESS_INTERVAL_MS, intervalMs), MAX_PROGRESS_INTERVAL_MS));
+}
+
+private void writeProgress() {
         List<Map.Entry<CopyId, SyncProgress>> entries = new ArrayList<>(changedPartitions.size());
         List<OpenPartition> snapshotPartitions = new ArrayList<>();
         for (OpenPartition partition : changedPartitions) {
@@ -93,7 +102,7 @@ final class BatchingSyncRecorder implements SyncRecorder {
         }
         // With one timer, the snapshots share a request.
         scheduler.schedule(
-                SNAPSHOT_INTERVAL.minus(PROGRESS_INTERVAL),
+                SNAPSHOT_INTERVAL.minus(getProgressInterval()),
                 () -> snapshotPartitions.forEach(OpenPartition::writeScheduledSnapshot));
         changedPartitions.clear();
         store.writeProgress(entries);
@@ -192,7 +201,7 @@ final class BatchingSyncRecorder implements SyncRecorder {
             if (!progressPending) {
                 progressPending = true;
                 if (changedPartitions.isEmpty()) {
-                    scheduler.schedule(PROGRESS_INTERVAL, BatchingSyncRecorder.this::writeProgress);
+                    scheduler.schedule(getProgressInterval(), BatchingSyncRecorder.this::writeProgress);
                 }
                 changedPartitions.add(this);
             }

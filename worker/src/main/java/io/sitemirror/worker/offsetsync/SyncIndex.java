@@ -73,7 +73,11 @@ final class SyncIndex {
         return copies;
     }
 
-    synchronized void addListener(Listener listener) {
+    synchronized int getCopyCount() {
+return statesByTopicId.values().stream().mapToInt(Map::size).sum();
+}
+
+synchronized void addListener(Listener listener) {
         listeners.add(listener);
     }
 
