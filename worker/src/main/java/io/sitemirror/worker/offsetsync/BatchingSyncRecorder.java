@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import java.util.stream.Collectors;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogReader;
@@ -93,7 +94,10 @@ return Duration.ofMillis(Math.min(Math.max(MIN_PROGRESS_INTERVAL_MS, intervalMs)
 private void writeProgress() {
         List<Map.Entry<CopyId, SyncProgress>> entries = new ArrayList<>(changedPartitions.size());
         List<OpenPartition> snapshotPartitions = new ArrayList<>();
-        for (OpenPartition partition : changedPartitions) {
+        // A stored batch has one message per topic.
+List<OpenPartition> groupedPartitions = new ArrayList<>(changedPartitions.size());
+changedPartitions.stream().collect(Collectors.groupingBy(partition -> partition.copy.topicId())).values().forEach(groupedPartitions::addAll);
+for (OpenPartition partition : groupedPartitions) {
             entries.add(Map.entry(partition.copy, partition.takeProgress()));
             if (!partition.snapshotScheduled) {
                 partition.snapshotScheduled = true;

@@ -32,13 +32,7 @@ final class SyncWriter {
         this.problems = problems;
     }
 
-    void writeProgress(List<Map.Entry<CopyId, SyncProgress>> unorderedEntries) {
-        // A batch has one message per topic.
-        List<Map.Entry<CopyId, SyncProgress>> entries = new ArrayList<>(unorderedEntries.size());
-        unorderedEntries.stream()
-                .collect(Collectors.groupingBy(entry -> entry.getKey().topicId()))
-                .values()
-                .forEach(entries::addAll);
+    void writeProgress(List<Map.Entry<CopyId, SyncProgress>> entries) {
         for (int index = 0; index < entries.size(); index += MAX_BATCH_ENTRY_COUNT) {
             byte[] batch = SyncCodec.encodeBatch(
                     entries.subList(index, Math.min(entries.size(), index + MAX_BATCH_ENTRY_COUNT)));

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.kafka.produce.ProduceClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -99,6 +100,20 @@ class SinkIT {
                 new RecordHeader("b", null),
                 new RecordHeader(OriginHeader.KEY, new byte[] {9}),
                 new RecordHeader("b", new byte[0]));
+
+        startOwner();
+
+        assertCopyEqualsOrigin("read_committed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gzip", "zstd"})
+    void preservesLargeBatchesThatOtherThreadsCompress(String codec) {
+        origin.setCodec(codec);
+        for (int index = 0; index < 12; index++) {
+            origin.appendRecord(index % PARTITION_COUNT, System.currentTimeMillis(), null,
+                ByteBuffer.allocate(ProduceClient.MIN_BULK_BATCH_SIZE + index * 30_000).putInt(index, index));
+        }
 
         startOwner();
 

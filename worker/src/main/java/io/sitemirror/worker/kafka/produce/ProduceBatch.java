@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  * A non-transactional record batch. It may be encoded only when it is sent, so that a queued batch takes no memory.
  *
  * @param maxSize about the encoded size in bytes, or the size before compression
- * @param encoder returns the batch in Kafka's format, with the same records each time; it may use its argument, a buffer of {@code maxSize} bytes
+ * @param needsCompression whether {@code encoder} compresses
+ * @param encoder thread-safe; returns the batch in Kafka's format, with the same records each time; it may use its argument, a buffer of {@code maxSize} bytes
  */
 public record ProduceBatch(
-        ProducerIdentity producer, int baseSequence, int recordCount, int maxSize, UnaryOperator<ByteBuffer> encoder) {
+        ProducerIdentity producer, int baseSequence, int recordCount, int maxSize, boolean needsCompression, UnaryOperator<ByteBuffer> encoder) {
     /** The size in bytes of a batch without records. */
     public static final int HEADER_SIZE = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
@@ -49,6 +50,15 @@ public record ProduceBatch(
     /** Returns the batch in a buffer that is never modified. */
     public ByteBuffer encodeBytes() {
         return encoder.apply(ByteBuffer.allocate(maxSize));
+    }
+
+    /** Returns this batch with its compression, if any, already done. */
+    ProduceBatch compressRecords() {
+        return needsCompression ? wrapBytes(producer, baseSequence, recordCount, encodeBytes()) : this;
+    }
+
+    private static ProduceBatch wrapBytes(ProducerIdentity producer, int baseSequence, int recordCount, ByteBuffer bytes) {
+        return new ProduceBatch(producer, baseSequence, recordCount, bytes.remaining(), false, buffer -> buffer.put(bytes.duplicate()).flip());
     }
 
     /** Returns the base sequence of the following batch. Sequences wrap from {@link Integer#MAX_VALUE} to 0. */
@@ -115,7 +125,7 @@ public record ProduceBatch(
 
         public ProduceBatch build() {
             ByteBuffer bytes = buildBytes();
-            return new ProduceBatch(producer, baseSequence, records.numRecords(), bytes.remaining(), unused -> bytes);
+            return wrapBytes(producer, baseSequence, records.numRecords(), bytes);
         }
     }
 }

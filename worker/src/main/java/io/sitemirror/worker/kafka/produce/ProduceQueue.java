@@ -1,5 +1,8 @@
 package io.sitemirror.worker.kafka.produce;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import io.sitemirror.worker.runtime.DaemonThreads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.sitemirror.worker.kafka.BrokerClient;
@@ -56,13 +59,20 @@ final class ProduceQueue {
             Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
             Errors.UNKNOWN_PRODUCER_ID);
 
-    /** A batch whose sender knows the log as of {@code leaderEpoch}. */
+    /** One thread compresses less than a backlog delivers, and would delay live records. Threads start on demand. */
+private static final Executor COMPRESSION_EXECUTOR = Executors.newFixedThreadPool(Math.min(4, Runtime.getRuntime().availableProcessors()), task -> DaemonThreads.createThread("sink-compression", task));
+
+/** A batch whose sender knows the log as of {@code leaderEpoch}. */
     record Append(
             TopicIdPartition partition,
             int leaderEpoch,
             LogContinuity continuity,
             ProduceBatch batch,
-            AppendListener listener) {}
+            AppendListener listener) {
+Append compressRecords() {
+return new Append(partition, leaderEpoch, continuity, batch.compressRecords(), listener);
+}
+}
 
     private final ArrayDeque<Append> unsentAppends = new ArrayDeque<>();
     private final ArrayDeque<Integer> idleConnections = new ArrayDeque<>();
@@ -98,7 +108,7 @@ final class ProduceQueue {
             while (!unsentAppends.isEmpty() && request.tryAdd(unsentAppends.element())) {
                 unsentAppends.remove();
             }
-            request.confirmLogsAndSend();
+            request.compressAndSend();
         }
     }
 
@@ -148,8 +158,20 @@ final class ProduceQueue {
                                     append.batch().encoder().apply(buffer))));
         }
 
-        /** Checks the leader epochs that {@link LogContinuity} requires, on the connection that the batches will use. */
-        void confirmLogsAndSend() {
+        void compressAndSend() {
+if (bulk && appends.values().stream().anyMatch(append -> append.batch().needsCompression())) {
+COMPRESSION_EXECUTOR.execute(() -> {
+appends.replaceAll((partition, append) -> append.compressRecords());
+size = appends.values().stream().mapToLong(append -> append.batch().maxSize()).sum();
+eventLoop.execute(this::confirmLogsAndSend);
+});
+} else {
+confirmLogsAndSend();
+}
+}
+
+/** Checks the leader epochs that {@link LogContinuity} requires, on the connection that the batches will use. */
+private void confirmLogsAndSend() {
             if (brokers.isDisconnected(brokerId, connectionIndex)) {
                 connectedNanos.remove(connectionIndex);
             }
