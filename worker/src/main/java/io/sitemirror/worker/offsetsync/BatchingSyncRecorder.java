@@ -1,6 +1,5 @@
 package io.sitemirror.worker.offsetsync;
 
-import java.util.stream.Collectors;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogReader;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicIdPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * snapshot at a takeover, at a new segment, and within {@link #SNAPSHOT_INTERVAL} of any other change.
  */
 final class BatchingSyncRecorder implements SyncRecorder {
-    
+
     static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(10);
-private static final long MIN_PROGRESS_INTERVAL_MS = 200;
-private static final long MAX_PROGRESS_INTERVAL_MS = 1_000;
-/** Every worker reads all of its site's progress from one broker. */
-private static final long MAX_SITE_ENTRIES_PER_MS = 75;
+    private static final long MIN_PROGRESS_INTERVAL_MS = 200;
+    private static final long MAX_PROGRESS_INTERVAL_MS = 1_000;
+    /** Every worker reads all of its site's progress from one broker. */
+    private static final long MAX_SITE_ENTRIES_PER_MS = 75;
 
     private final Scheduler scheduler;
     private final LogReader reader;
@@ -87,17 +87,20 @@ private static final long MAX_SITE_ENTRIES_PER_MS = 75;
     }
 
     private Duration getProgressInterval() {
-long intervalMs = store.getIndex().getCopyCount() / MAX_SITE_ENTRIES_PER_MS;
-return Duration.ofMillis(Math.min(Math.max(MIN_PROGRESS_INTERVAL_MS, intervalMs), MAX_PROGRESS_INTERVAL_MS));
-}
+        long intervalMs = store.getIndex().getCopyCount() / MAX_SITE_ENTRIES_PER_MS;
+        return Duration.ofMillis(Math.min(Math.max(MIN_PROGRESS_INTERVAL_MS, intervalMs), MAX_PROGRESS_INTERVAL_MS));
+    }
 
-private void writeProgress() {
+    private void writeProgress() {
         List<Map.Entry<CopyId, SyncProgress>> entries = new ArrayList<>(changedPartitions.size());
         List<OpenPartition> snapshotPartitions = new ArrayList<>();
         // A stored batch has one message per topic.
-List<OpenPartition> groupedPartitions = new ArrayList<>(changedPartitions.size());
-changedPartitions.stream().collect(Collectors.groupingBy(partition -> partition.copy.topicId())).values().forEach(groupedPartitions::addAll);
-for (OpenPartition partition : groupedPartitions) {
+        List<OpenPartition> groupedPartitions = new ArrayList<>(changedPartitions.size());
+        changedPartitions.stream()
+                .collect(Collectors.groupingBy(partition -> partition.copy.topicId()))
+                .values()
+                .forEach(groupedPartitions::addAll);
+        for (OpenPartition partition : groupedPartitions) {
             entries.add(Map.entry(partition.copy, partition.takeProgress()));
             if (!partition.snapshotScheduled) {
                 partition.snapshotScheduled = true;

@@ -74,10 +74,10 @@ final class SyncIndex {
     }
 
     synchronized int getCopyCount() {
-return statesByTopicId.values().stream().mapToInt(Map::size).sum();
-}
+        return statesByTopicId.values().stream().mapToInt(Map::size).sum();
+    }
 
-synchronized void addListener(Listener listener) {
+    synchronized void addListener(Listener listener) {
         listeners.add(listener);
     }
 

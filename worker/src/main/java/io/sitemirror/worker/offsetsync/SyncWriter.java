@@ -3,11 +3,9 @@ package io.sitemirror.worker.offsetsync;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes to the {@link SyncTopic}. Snapshots are retried; lost progress is superseded by the next snapshot. */

@@ -112,6 +112,10 @@ final class PartitionWriter implements FencedLog.Listener {
         return state != State.DETACHED && state != State.FENCING;
     }
 
+    boolean hasResumePosition() {
+        return session != null;
+    }
+
     boolean isActive() {
         return session != null && queue.isSubscribedTo(settings.topic().origin().topicId());
     }

@@ -74,7 +74,12 @@ final class RecordSelection {
 
     ProduceBatch createBatch(ProducerIdentity producer, int baseSequence) {
         return new ProduceBatch(
-                producer, baseSequence, recordCount, size, !codec.equals(NO_CODEC), buffer -> encodeBatch(producer, baseSequence, buffer));
+                producer,
+                baseSequence,
+                recordCount,
+                size,
+                !codec.equals(NO_CODEC),
+                buffer -> encodeBatch(producer, baseSequence, buffer));
     }
 
     /** Encodes the records, each with its origin coordinates as an additional last header. */

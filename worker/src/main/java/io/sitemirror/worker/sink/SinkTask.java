@@ -20,9 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps this worker's shard writers in line with the assignment, the topic catalog and the configuration. */
 final class SinkTask {
+    private static final Logger LOG = LoggerFactory.getLogger(SinkTask.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
     /** Stalled partitions together keep at most this much of the feed's flow-control window. */
     private static final long MAX_STALLED_SIZE = 16 * 1024 * 1024;
@@ -39,6 +43,7 @@ final class SinkTask {
     private final AppendScheduler appendScheduler;
     private final List<Cancellable> subscriptions;
     private volatile List<FlowStatus> status = List.of();
+    private @Nullable Long takeoverStartNanos;
 
     SinkTask(
             String site,
@@ -82,6 +87,9 @@ final class SinkTask {
             if (!ownedPartitions.containsKey(shard)) {
                 requireNonNull(shards.remove(shard)).close();
             }
+        }
+        if (takeoverStartNanos == null && ownedPartitions.size() > shards.size()) {
+            takeoverStartNanos = context.scheduler().getNanoTime();
         }
         ownedPartitions.forEach((shard, partitions) -> shards.computeIfAbsent(
                         shard, unused -> new ShardWriter(context, appendScheduler, getCounters(shard.origin()), shard))
@@ -140,10 +148,24 @@ final class SinkTask {
                 stalledBatchesSize += partition.getQueue().getSize();
             }
         }
+        logCompletedTakeover(nowNanos);
         status = countersByOrigin.keySet().stream()
                 .filter(config.get().sites()::containsKey)
                 .map(origin -> summarizeFlow(origin, nowNanos))
                 .toList();
+    }
+
+    private void logCompletedTakeover(long nowNanos) {
+        if (takeoverStartNanos != null
+                && shards.values().stream()
+                        .flatMap(shard -> shard.getPartitions().stream())
+                        .allMatch(PartitionWriter::hasResumePosition)) {
+            LOG.info(
+                    "Took over new shards within {} ms; this worker now copies {} shards",
+                    (nowNanos - takeoverStartNanos) / 1_000_000,
+                    shards.size());
+            takeoverStartNanos = null;
+        }
     }
 
     /** Summarizes the partitions that should be copied. Paused ones count only towards the retention margin. */

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.kafka.produce.ProduceClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -13,6 +12,7 @@ import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
+import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -111,8 +111,12 @@ class SinkIT {
     void preservesLargeBatchesThatOtherThreadsCompress(String codec) {
         origin.setCodec(codec);
         for (int index = 0; index < 12; index++) {
-            origin.appendRecord(index % PARTITION_COUNT, System.currentTimeMillis(), null,
-                ByteBuffer.allocate(ProduceClient.MIN_BULK_BATCH_SIZE + index * 30_000).putInt(index, index));
+            origin.appendRecord(
+                    index % PARTITION_COUNT,
+                    System.currentTimeMillis(),
+                    null,
+                    ByteBuffer.allocate(ProduceClient.MIN_BULK_BATCH_SIZE + index * 30_000)
+                            .putInt(index, index));
         }
 
         startOwner();

@@ -25,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  * @param encoder thread-safe; returns the batch in Kafka's format, with the same records each time; it may use its argument, a buffer of {@code maxSize} bytes
  */
 public record ProduceBatch(
-        ProducerIdentity producer, int baseSequence, int recordCount, int maxSize, boolean needsCompression, UnaryOperator<ByteBuffer> encoder) {
+        ProducerIdentity producer,
+        int baseSequence,
+        int recordCount,
+        int maxSize,
+        boolean needsCompression,
+        UnaryOperator<ByteBuffer> encoder) {
     /** The size in bytes of a batch without records. */
     public static final int HEADER_SIZE = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
@@ -57,8 +62,15 @@ public record ProduceBatch(
         return needsCompression ? wrapBytes(producer, baseSequence, recordCount, encodeBytes()) : this;
     }
 
-    private static ProduceBatch wrapBytes(ProducerIdentity producer, int baseSequence, int recordCount, ByteBuffer bytes) {
-        return new ProduceBatch(producer, baseSequence, recordCount, bytes.remaining(), false, buffer -> buffer.put(bytes.duplicate()).flip());
+    private static ProduceBatch wrapBytes(
+            ProducerIdentity producer, int baseSequence, int recordCount, ByteBuffer bytes) {
+        return new ProduceBatch(
+                producer,
+                baseSequence,
+                recordCount,
+                bytes.remaining(),
+                false,
+                buffer -> buffer.put(bytes.duplicate()).flip());
     }
 
     /** Returns the base sequence of the following batch. Sequences wrap from {@link Integer#MAX_VALUE} to 0. */

@@ -1,14 +1,12 @@
 package io.sitemirror.worker.kafka.produce;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
-import io.sitemirror.worker.runtime.DaemonThreads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.EpochEndQuery;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.runtime.DaemonThreads;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
@@ -60,19 +60,21 @@ final class ProduceQueue {
             Errors.UNKNOWN_PRODUCER_ID);
 
     /** One thread compresses less than a backlog delivers, and would delay live records. Threads start on demand. */
-private static final Executor COMPRESSION_EXECUTOR = Executors.newFixedThreadPool(Math.min(4, Runtime.getRuntime().availableProcessors()), task -> DaemonThreads.createThread("sink-compression", task));
+    private static final Executor COMPRESSION_EXECUTOR = Executors.newFixedThreadPool(
+            Math.min(4, Runtime.getRuntime().availableProcessors()),
+            task -> DaemonThreads.createThread("sink-compression", task));
 
-/** A batch whose sender knows the log as of {@code leaderEpoch}. */
+    /** A batch whose sender knows the log as of {@code leaderEpoch}. */
     record Append(
             TopicIdPartition partition,
             int leaderEpoch,
             LogContinuity continuity,
             ProduceBatch batch,
             AppendListener listener) {
-Append compressRecords() {
-return new Append(partition, leaderEpoch, continuity, batch.compressRecords(), listener);
-}
-}
+        Append compressRecords() {
+            return new Append(partition, leaderEpoch, continuity, batch.compressRecords(), listener);
+        }
+    }
 
     private final ArrayDeque<Append> unsentAppends = new ArrayDeque<>();
     private final ArrayDeque<Integer> idleConnections = new ArrayDeque<>();
@@ -159,19 +161,23 @@ return new Append(partition, leaderEpoch, continuity, batch.compressRecords(), l
         }
 
         void compressAndSend() {
-if (bulk && appends.values().stream().anyMatch(append -> append.batch().needsCompression())) {
-COMPRESSION_EXECUTOR.execute(() -> {
-appends.replaceAll((partition, append) -> append.compressRecords());
-size = appends.values().stream().mapToLong(append -> append.batch().maxSize()).sum();
-eventLoop.execute(this::confirmLogsAndSend);
-});
-} else {
-confirmLogsAndSend();
-}
-}
+            if (bulk
+                    && appends.values().stream()
+                            .anyMatch(append -> append.batch().needsCompression())) {
+                COMPRESSION_EXECUTOR.execute(() -> {
+                    appends.replaceAll((partition, append) -> append.compressRecords());
+                    size = appends.values().stream()
+                            .mapToLong(append -> append.batch().maxSize())
+                            .sum();
+                    eventLoop.execute(this::confirmLogsAndSend);
+                });
+            } else {
+                confirmLogsAndSend();
+            }
+        }
 
-/** Checks the leader epochs that {@link LogContinuity} requires, on the connection that the batches will use. */
-private void confirmLogsAndSend() {
+        /** Checks the leader epochs that {@link LogContinuity} requires, on the connection that the batches will use. */
+        private void confirmLogsAndSend() {
             if (brokers.isDisconnected(brokerId, connectionIndex)) {
                 connectedNanos.remove(connectionIndex);
             }
