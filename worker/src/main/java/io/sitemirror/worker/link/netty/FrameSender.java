@@ -273,8 +273,8 @@ final class FrameSender implements PacedFlow {
             window.skipBytes(writtenBytes);
         } else {
             window.recordTransmission(writtenBytes, nowNanos);
-            // 20 ms at the leased rate leave the application time to produce its next message.
-            queueLimit = Math.min(pacer.getRate() / 50, queueLimit);
+            // 80 ms at the leased rate outlast the encoding of a backlog's next payload on a busy machine.
+queueLimit = Math.min(pacer.getRate() * 80 / 1000, queueLimit);
         }
         connection.onBytesWritten(
                 previousQueuedBytes - queuedBytes, Math.max(MIN_QUEUE_LIMIT, queueLimit), window.getInFlightBytes());
