@@ -12,7 +12,11 @@ public enum Compression {
 
     /** Returns the level of a whole frame, or of a split frame's skeleton. */
     Level getMainLevel() {
-        return this == SPLIT ? Level.MEDIUM : getVariableLevel();
+        return switch (this) {
+            case NONE, FAST -> Level.FASTEST;
+            case SPLIT -> Level.MEDIUM;
+            case STRONG_SPLIT, STRONG -> Level.STRONG;
+        };
     }
 
     /** Returns the level of a split frame's other parts, in which matches are rare and expensive to find. */

@@ -274,7 +274,7 @@ final class FrameSender implements PacedFlow {
         } else {
             window.recordTransmission(writtenBytes, nowNanos);
             // 80 ms at the leased rate outlast the encoding of a backlog's next payload on a busy machine.
-queueLimit = Math.min(pacer.getRate() * 80 / 1000, queueLimit);
+            queueLimit = Math.min(pacer.getRate() * 80 / 1000, queueLimit);
         }
         connection.onBytesWritten(
                 previousQueuedBytes - queuedBytes, Math.max(MIN_QUEUE_LIMIT, queueLimit), window.getInFlightBytes());

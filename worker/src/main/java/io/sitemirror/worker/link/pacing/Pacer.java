@@ -199,11 +199,13 @@ public final class Pacer {
         minDelayedBytes = Math.min(minDelayedBytes, delayedBytes);
         if (nowNanos - lastCompensationNanos >= COMPENSATION_INTERVAL_NANOS) {
             // A saturated bucket is empty, which leaves the margin of the budget to a short queue.
-long toleratedBytes = getAllowance().getBucketSize() * 7 / 4;
-if (peakDelayedBytes - minDelayedBytes > toleratedBytes) {
-// The charge rises from nothing at the tolerated size to the whole queue at twice that size.
-long drainedBytes = peakDelayedBytes - delayedBytes;
-allowance.consume(Math.min(drainedBytes, 2 * (peakDelayedBytes - minDelayedBytes - toleratedBytes)), Priority.DATA);
+            long toleratedBytes = getAllowance().getBucketSize() * 7 / 4;
+            if (peakDelayedBytes - minDelayedBytes > toleratedBytes) {
+                // The charge rises from nothing at the tolerated size to the whole queue at twice that size.
+                long drainedBytes = peakDelayedBytes - delayedBytes;
+                allowance.consume(
+                        Math.min(drainedBytes, 2 * (peakDelayedBytes - minDelayedBytes - toleratedBytes)),
+                        Priority.DATA);
             }
             lastCompensationNanos = nowNanos;
             peakDelayedBytes = delayedBytes;
