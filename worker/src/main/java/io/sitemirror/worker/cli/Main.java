@@ -27,6 +27,9 @@ import picocli.CommandLine.ScopeType;
         })
 public final class Main implements IVersionProvider {
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals("worker")) {
+            LibraryPreloader.startLoading();
+        }
         System.exit(createCommandLine().execute(arguments));
     }
 

@@ -1,5 +1,10 @@
 package io.sitemirror.worker.cli;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ExecutionException;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.budget.LinkBudgets;
 import io.sitemirror.worker.checkpoint.CheckpointService;
 import io.sitemirror.worker.checkpoint.query.PositionsClient;
@@ -58,15 +63,18 @@ final class Worker {
      * @return a future that completes with a message if the worker must exit
      * @throws IOException if the TLS files are unusable or an address cannot be bound
      */
-    CompletableFuture<String> start(LocalSite localSite, WorkerAddresses addresses) throws IOException {
+    CompletableFuture<String> start(LocalSite localSite, WorkerAddresses addresses) throws IOException, InterruptedException {
         String site = localSite.name();
         ObservableValue<MirrorConfig> config = new ObservableValue<>(localSite.config());
         ProblemRegistry problems = new ProblemRegistry();
         WorkerInfo self = new WorkerInfo(addresses.advertised(), new SecureRandom().nextLong());
 
-        // Both addresses are bound first, so that a worker that cannot start never takes shards from the others.
-        NettyTransport transport = register(NettyTransport.start(site, config, addresses.listen(), problems));
-        HttpEndpoints http = register(HttpEndpoints.bind(addresses.http()));
+        FutureTask<NettyTransport> transportStart = new FutureTask<>(() -> {
+            LibraryPreloader.waitForNetty();
+            return NettyTransport.start(site, config, addresses.listen(), problems);
+        });
+        DaemonThreads.createThread("link-start", transportStart).start();
+        LibraryPreloader.waitForKafkaAndCodecs();
         KafkaClients clients = localSite.createKafkaClients().withResponsiveBootstrapServers();
         Admin admin = clients.createAdmin("admin");
         components.push(() -> admin.close(Duration.ZERO));
@@ -77,6 +85,11 @@ final class Worker {
         CatalogStore catalogStore =
                 register(CatalogStore.start(site, config, catalogClients, catalogAdmin, internalTopics, problems));
         ObservableValue<TopicCatalog> catalog = catalogStore.getCatalog();
+
+        // Both addresses are bound before it joins, so that a worker that cannot start never takes shards.
+        NettyTransport transport = waitForTransport(transportStart);
+        components.addLast(transport);
+        HttpEndpoints http = register(HttpEndpoints.bind(addresses.http()));
         WarmUp warmUp = new WarmUp();
         GroupMembership membership =
                 GroupMembership.start(site, self, config, clients, transport, catalogStore, problems, warmUp);
@@ -159,6 +172,17 @@ final class Worker {
             }
         }
         LOG.info("Worker stopped");
+    }
+
+    private static NettyTransport waitForTransport(Future<NettyTransport> transportStart) throws IOException, InterruptedException {
+        try {
+            return transportStart.get();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw cause;
+            }
+            throw ExceptionUtils.asRuntimeException(e.getCause());
+        }
     }
 
     private <T extends AutoCloseable> T register(T component) {

@@ -47,7 +47,7 @@ final class WorkerCommand implements Callable<Integer> {
     private volatile boolean stopping;
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         LocalSite site = options.loadSite();
         Worker worker = new Worker();
         Thread.setDefaultUncaughtExceptionHandler(this::haltOnBug);

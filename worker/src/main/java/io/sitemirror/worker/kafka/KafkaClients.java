@@ -1,5 +1,7 @@
 package io.sitemirror.worker.kafka;
 
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.CommonClientConfigs;
@@ -25,6 +27,12 @@ public final class KafkaClients {
 
     public KafkaClients(Map<String, ?> siteProperties) {
         this.siteProperties = Map.copyOf(siteProperties);
+    }
+
+    /** Initializes the schemas and error codes, which takes most of the time until a first response. */
+    public static void loadProtocolClasses() {
+        ApiKeys.forId(ApiKeys.METADATA.id);
+        Errors.forCode(Errors.NONE.code());
     }
 
     /**
@@ -55,7 +63,9 @@ public final class KafkaClients {
     }
 
     public Admin createAdmin(String name) {
-        return Admin.create(createProperties(name));
+        Map<String, Object> properties = createProperties(name);
+        properties.putIfAbsent(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
+        return Admin.create(properties);
     }
 
     /** Returns a consumer without a group, which creates no topic and resets its position to the log start. */
