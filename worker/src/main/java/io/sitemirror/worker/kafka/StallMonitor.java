@@ -55,17 +55,18 @@ final class StallMonitor {
     }
 
     void checkConnections(long nowMs) {
-        if (Math.abs(nowMs - lastCheckMs) < CHECK_INTERVAL_MS) {
+        boolean checkDue = Math.abs(nowMs - lastCheckMs) >= CHECK_INTERVAL_MS;
+if (!checkDue && metadata.updateVersion() == metadataVersion) {
             return;
         }
-        lastCheckMs = nowMs;
+        lastCheckMs = checkDue ? nowMs : lastCheckMs;
         List<String> stalledConnections = requestsByConnection.entrySet().stream()
                 .filter(entry -> entry.getValue().count > 0 && nowMs - entry.getValue().progressMs >= MIN_STALL_MS)
                 .map(Map.Entry::getKey)
                 .toList();
         checkMetadataRequest(nowMs);
         for (String connectionId : stalledConnections) {
-            metadata.requestUpdate(true);
+if (checkDue) { metadata.requestUpdate(true); }
             int brokerId = Integer.parseInt(connectionId);
             // Bootstrap addresses have negative IDs.
             if (brokerId >= 0 && metadata.fetch().nodeById(brokerId) == null) {

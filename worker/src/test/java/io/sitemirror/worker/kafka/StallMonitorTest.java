@@ -45,7 +45,7 @@ class StallMonitorTest {
         assertThat(client.inFlightRequestCount()).isEqualTo(3);
 
         updateMetadata(2);
-        advanceTime(500);
+        advanceTime(POLL_INTERVAL_MS);
         assertThat(client.inFlightRequestCount()).isOne();
         assertThat(client.inFlightRequestCount(HEALTHY_CONNECTION)).isOne();
     }
@@ -73,7 +73,7 @@ class StallMonitorTest {
 
         listThreeBrokers();
         metadata.requestUpdate(true);
-        assertThat(measureMetadataTimeoutMs()).isEqualTo(2_000);
+        assertThat(measureMetadataTimeoutMs()).isEqualTo(1_500);
     }
 
     @Test
