@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Within a pool, the shard counts of eligible workers differ by at most one, and no more shards move than that
  * requires. Remainders that stickiness does not decide go to the workers with the fewest shards of all pools.
  *
- * <p>The exception is a worker during its {@link WarmUp}, provided that another has completed its own. It takes over shards of
+ * <p>The exception is a worker during its {@link WarmUp}, provided that another is further in its own. It takes over shards of
  * running workers only up to its capacity, but keeps what it has and gets its part of the shards without an owner.
  */
 final class ShardAssignor {
@@ -192,9 +192,7 @@ final class ShardAssignor {
         }
 
         private void limitColdWorkers(Map<WorkerInfo, List<Integer>> claims) {
-            if (members.stream().allMatch(member -> member.capacityPercent() < WarmUp.FULL_CAPACITY_PERCENT)) {
-                return;
-            }
+            int maxPercent = members.stream().mapToInt(Member::capacityPercent).max().orElseThrow();
             int unownedCount =
                     shardCount - claims.values().stream().mapToInt(List::size).sum();
             for (Member member : members) {
@@ -203,7 +201,7 @@ final class ShardAssignor {
                         member.worker(),
                         Math.max(
                                 ownedCount + unownedCount / members.size(),
-                                getCapacity(shardCount, members.size(), member.capacityPercent())),
+                                member.capacityPercent() < maxPercent ? getCapacity(shardCount, members.size(), member.capacityPercent()) : shardCount),
                         Math::max);
             }
         }
