@@ -39,8 +39,12 @@ final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final String PROBLEM_KIND = "worker_unreachable";
     private static final int OBSERVED_SUCCESSOR_COUNT = 3;
-    private static final int SILENCE_TIMEOUT_TICKS = 10;
-    private static final int ISOLATION_TIMEOUT_TICKS = 8;
+    private static final int SILENCE_TIMEOUT_TICKS = 7;
+    private static final int ISOLATION_TIMEOUT_TICKS = 4;
+
+    /** After a failover, the workers find the new coordinator up to this long after each other. */
+    private static final int FAILOVER_SPREAD_TICKS = 8;
+
     private static final int RECOVERY_TICKS = 12;
     private static final int MAX_EVICTION_COUNT = 3;
     private static final int LATE_HEARTBEAT_TICKS = 4;
@@ -65,6 +69,7 @@ final class FailureDetector {
     private final Consumer<SiteDescription> onPeerDescription;
     private List<WorkerInfo> successors = List.of();
     private boolean tickPending;
+    private long coordinatorReachableTicks;
 
     FailureDetector(
             WorkerContext context,
@@ -92,6 +97,7 @@ final class FailureDetector {
             tickPending = true;
             context.transport().runAfterPendingEvents(context.scheduler(), () -> {
                 tickPending = false;
+coordinatorReachableTicks = member.isCoordinatorReachable() ? coordinatorReachableTicks + 1 : 0;
                 peers.values().forEach(Peer::onTick);
                 updatePeers();
             });
@@ -181,7 +187,7 @@ final class FailureDetector {
             if (silentTicks >= SILENCE_TIMEOUT_TICKS) {
                 return "it sends no heartbeats";
             }
-            return isolatedTicks >= ISOLATION_TIMEOUT_TICKS ? "it cannot reach the group coordinator" : null;
+            return isolatedTicks >= ISOLATION_TIMEOUT_TICKS && coordinatorReachableTicks >= FAILOVER_SPREAD_TICKS ? "it cannot reach the group coordinator" : null;
         }
 
         void close() {
