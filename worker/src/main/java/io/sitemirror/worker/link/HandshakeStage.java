@@ -4,6 +4,8 @@ package io.sitemirror.worker.link;
 public enum HandshakeStage {
     /** The peer's kernel, or a proxy, has accepted the TCP connection. */
     CONNECTED,
+    /** Other connections show that the paced link is up, so a missing answer is no reason for another attempt. */
+    LINK_CONFIRMED,
     /** This worker's budget holds back its first bytes. Reported repeatedly while that lasts. */
     WAITING_FOR_BUDGET,
     /** The peer's process has answered. */

@@ -137,13 +137,15 @@ public final class ReconnectingConnection implements Connection {
     private final class Attempt implements ConnectionHandler {
         private final Connection connection = dialer.apply(this);
 
+        private boolean exclusive;
         private boolean started;
 
         @Override
         public void onHandshakeStage(HandshakeStage stage) {
             if (stage == HandshakeStage.CONNECTED || stage == HandshakeStage.WAITING_FOR_BUDGET) {
-                scheduleAttempt(CONNECTED_INTERVAL.plusNanos(scheduler.getNanoTime() - lastAttemptNanos));
-            } else if (stage == HandshakeStage.ANSWERED) {
+if (!exclusive) { scheduleAttempt(CONNECTED_INTERVAL.plusNanos(scheduler.getNanoTime() - lastAttemptNanos)); }
+            } else if (stage == HandshakeStage.LINK_CONFIRMED || stage == HandshakeStage.ANSWERED) {
+exclusive = true;
                 cancelOtherAttempts();
                 pendingAttempts.add(this);
             } else if (lastSessionAccepted) {

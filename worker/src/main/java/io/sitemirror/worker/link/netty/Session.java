@@ -122,6 +122,12 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
         startHandshake(credentials);
     }
 
+    void onLinkConfirmed() {
+        if (state == State.HANDSHAKE) {
+            connection.onHandshakeStage(HandshakeStage.LINK_CONFIRMED);
+        }
+    }
+
     /** The kernel reports its connect timeout as a ConnectException, which callers take for a refusal. */
     void onConnectFailure(Throwable cause) {
         abort(ticksSinceReceive < IDLE_TICKS / 2 ? cause : new SocketTimeoutException(cause.getMessage()));

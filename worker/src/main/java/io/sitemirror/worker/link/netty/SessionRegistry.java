@@ -109,7 +109,7 @@ final class SessionRegistry implements Session.Observer {
         HostPort dialedAddress = connection.getPeerSite().equals(site)
                 ? address
                 : config.get().getSite(site).addressMap().getOrDefault(address, address);
-        resolver.resolveAddress(dialedAddress, resolved -> connectSession(session, resolved, credentials));
+        resolver.resolveAddress(dialedAddress, resolved -> connectSession(session, service, resolved, credentials));
     }
 
     void acceptChannel(Channel channel) {
@@ -225,7 +225,7 @@ final class SessionRegistry implements Session.Observer {
         return true;
     }
 
-    private void connectSession(Session session, InetSocketAddress address, @Nullable TlsCredentials credentials) {
+    private void connectSession(Session session, Service service, InetSocketAddress address, @Nullable TlsCredentials credentials) {
         if (address.isUnresolved()) {
             session.abort(new UnknownHostException("cannot resolve host " + address.getHostString()));
             return;
@@ -238,6 +238,10 @@ final class SessionRegistry implements Session.Observer {
                     pacer.addProbeBytes(Session.FIRST_FLIGHT_SIZE);
                 }
                 session.startClientHandshake(credentials);
+                // The next attempt of a directory connection goes to another worker.
+                if (pacer != null && service != Service.DIRECTORY && openSessionCounts.containsKey(session.getPeerSite())) {
+                    session.onLinkConfirmed();
+                }
             } else {
                 session.onConnectFailure(result.cause());
             }

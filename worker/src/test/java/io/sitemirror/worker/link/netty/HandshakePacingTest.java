@@ -3,6 +3,11 @@ package io.sitemirror.worker.link.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.net.ServerSocket;
+import java.net.InetAddress;
+import java.util.function.Supplier;
+import io.sitemirror.worker.config.HostPort;
+import java.util.stream.IntStream;
 import io.netty.buffer.ByteBuf;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.ReconnectingConnection;
@@ -30,6 +35,30 @@ class HandshakePacingTest extends TransportFixture {
 
         @Override
         public void onClose(Throwable cause) {}
+    }
+
+    @Test
+    void dialsASilentWorkerOncePerTimeoutWhileItsSiteIsConnected() throws IOException {
+        Node north = startNode("north", CONFIG);
+        Node harbor = startNode("harbor", CONFIG);
+        List<Service> openedServices = new CopyOnWriteArrayList<>();
+        OpenRecorder handler = new OpenRecorder(Service.CHECKPOINTS, openedServices);
+        harbor.transport().listen(Service.CHECKPOINTS, executor, connection -> handler);
+        north.transport().connect("harbor", harbor.getAddress(), Service.CHECKPOINTS, executor, handler);
+        await().atMost(TIMEOUT).until(() -> openedServices.size() == 2);
+
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            List<Long> dialNanos = new CopyOnWriteArrayList<>();
+            Supplier<HostPort> addresses = () -> {
+                dialNanos.add(System.nanoTime());
+                return new HostPort("127.0.0.1", silent.getLocalPort());
+            };
+            Scheduler scheduler = north.transport().getPacers().getScheduler();
+            scheduler.execute(() -> new ReconnectingConnection(north.transport(), scheduler, "harbor", addresses, Service.BUDGET, handler));
+
+            await().atMost(TIMEOUT).until(() -> IntStream.range(1, dialNanos.size())
+                    .anyMatch(index -> dialNanos.get(index) - dialNanos.get(index - 1) > 2_500_000_000L));
+        }
     }
 
     @Test
