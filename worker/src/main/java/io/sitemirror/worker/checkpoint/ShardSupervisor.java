@@ -24,6 +24,10 @@ final class ShardSupervisor {
     private static final String PROBLEM_KIND = "position_shard_unavailable";
     private static final long INITIAL_BACKOFF_MS = 100;
     private static final int MAX_BACKOFF_EXPONENT = 4;
+
+    /** One broker failover and the broker's return cause several failures in a row. */
+    private static final int FAILURES_PER_BACKOFF_STEP = 3;
+
     private static final int FAILURE_COUNT_FOR_PROBLEM = 4;
     private static final long STABLE_RUN_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -132,7 +136,8 @@ final class ShardSupervisor {
             if (failureCount == 0) {
                 LOG.info("Reloading the positions of {}: {}", id.getOffsetsPartition(), failure.toString());
             }
-            Duration backoff = Duration.ofMillis(INITIAL_BACKOFF_MS << Math.min(failureCount, MAX_BACKOFF_EXPONENT));
+            Duration backoff = Duration.ofMillis(
+                    INITIAL_BACKOFF_MS << Math.min(failureCount / FAILURES_PER_BACKOFF_STEP, MAX_BACKOFF_EXPONENT));
             if (++failureCount >= FAILURE_COUNT_FOR_PROBLEM) {
                 context.problems()
                         .report(

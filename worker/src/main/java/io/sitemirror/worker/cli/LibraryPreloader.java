@@ -48,6 +48,8 @@ final class LibraryPreloader {
     }
 
     private static CompletableFuture<Void> startTask(Runnable task) {
-        return CompletableFuture.runAsync(task, runnable -> DaemonThreads.createThread("preloader", runnable).start());
+        return CompletableFuture.runAsync(
+                task,
+                runnable -> DaemonThreads.createThread("preloader", runnable).start());
     }
 }

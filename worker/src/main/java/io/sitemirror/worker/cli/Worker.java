@@ -1,10 +1,5 @@
 package io.sitemirror.worker.cli;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.ExecutionException;
-import org.apache.commons.lang3.exception.ExceptionUtils;
-import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.budget.LinkBudgets;
 import io.sitemirror.worker.checkpoint.CheckpointService;
 import io.sitemirror.worker.checkpoint.query.PositionsClient;
@@ -21,6 +16,7 @@ import io.sitemirror.worker.link.striping.StripedTransport;
 import io.sitemirror.worker.migration.CompatibilityTopics;
 import io.sitemirror.worker.migration.MirrorMakerAdopter;
 import io.sitemirror.worker.offsetsync.OffsetSyncs;
+import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.sink.Sink;
 import io.sitemirror.worker.source.SourceService;
@@ -39,10 +35,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.clients.admin.Admin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +63,8 @@ final class Worker {
      * @return a future that completes with a message if the worker must exit
      * @throws IOException if the TLS files are unusable or an address cannot be bound
      */
-    CompletableFuture<String> start(LocalSite localSite, WorkerAddresses addresses) throws IOException, InterruptedException {
+    CompletableFuture<String> start(LocalSite localSite, WorkerAddresses addresses)
+            throws IOException, InterruptedException {
         String site = localSite.name();
         ObservableValue<MirrorConfig> config = new ObservableValue<>(localSite.config());
         ProblemRegistry problems = new ProblemRegistry();
@@ -174,7 +175,8 @@ final class Worker {
         LOG.info("Worker stopped");
     }
 
-    private static NettyTransport waitForTransport(Future<NettyTransport> transportStart) throws IOException, InterruptedException {
+    private static NettyTransport waitForTransport(Future<NettyTransport> transportStart)
+            throws IOException, InterruptedException {
         try {
             return transportStart.get();
         } catch (ExecutionException e) {

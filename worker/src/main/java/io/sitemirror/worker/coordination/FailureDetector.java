@@ -97,7 +97,7 @@ final class FailureDetector {
             tickPending = true;
             context.transport().runAfterPendingEvents(context.scheduler(), () -> {
                 tickPending = false;
-coordinatorReachableTicks = member.isCoordinatorReachable() ? coordinatorReachableTicks + 1 : 0;
+                coordinatorReachableTicks = member.isCoordinatorReachable() ? coordinatorReachableTicks + 1 : 0;
                 peers.values().forEach(Peer::onTick);
                 updatePeers();
             });
@@ -187,7 +187,9 @@ coordinatorReachableTicks = member.isCoordinatorReachable() ? coordinatorReachab
             if (silentTicks >= SILENCE_TIMEOUT_TICKS) {
                 return "it sends no heartbeats";
             }
-            return isolatedTicks >= ISOLATION_TIMEOUT_TICKS && coordinatorReachableTicks >= FAILOVER_SPREAD_TICKS ? "it cannot reach the group coordinator" : null;
+            return isolatedTicks >= ISOLATION_TIMEOUT_TICKS && coordinatorReachableTicks >= FAILOVER_SPREAD_TICKS
+                    ? "it cannot reach the group coordinator"
+                    : null;
         }
 
         void close() {

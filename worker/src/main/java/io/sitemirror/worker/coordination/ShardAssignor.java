@@ -192,7 +192,8 @@ final class ShardAssignor {
         }
 
         private void limitColdWorkers(Map<WorkerInfo, List<Integer>> claims) {
-            int maxPercent = members.stream().mapToInt(Member::capacityPercent).max().orElseThrow();
+            int maxPercent =
+                    members.stream().mapToInt(Member::capacityPercent).max().orElseThrow();
             int unownedCount =
                     shardCount - claims.values().stream().mapToInt(List::size).sum();
             for (Member member : members) {
@@ -201,7 +202,9 @@ final class ShardAssignor {
                         member.worker(),
                         Math.max(
                                 ownedCount + unownedCount / members.size(),
-                                member.capacityPercent() < maxPercent ? getCapacity(shardCount, members.size(), member.capacityPercent()) : shardCount),
+                                member.capacityPercent() < maxPercent
+                                        ? getCapacity(shardCount, members.size(), member.capacityPercent())
+                                        : shardCount),
                         Math::max);
             }
         }

@@ -56,7 +56,7 @@ final class StallMonitor {
 
     void checkConnections(long nowMs) {
         boolean checkDue = Math.abs(nowMs - lastCheckMs) >= CHECK_INTERVAL_MS;
-if (!checkDue && metadata.updateVersion() == metadataVersion) {
+        if (!checkDue && metadata.updateVersion() == metadataVersion) {
             return;
         }
         lastCheckMs = checkDue ? nowMs : lastCheckMs;
@@ -66,7 +66,9 @@ if (!checkDue && metadata.updateVersion() == metadataVersion) {
                 .toList();
         checkMetadataRequest(nowMs);
         for (String connectionId : stalledConnections) {
-if (checkDue) { metadata.requestUpdate(true); }
+            if (checkDue) {
+                metadata.requestUpdate(true);
+            }
             int brokerId = Integer.parseInt(connectionId);
             // Bootstrap addresses have negative IDs.
             if (brokerId >= 0 && metadata.fetch().nodeById(brokerId) == null) {

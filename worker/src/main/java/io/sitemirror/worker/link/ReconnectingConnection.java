@@ -143,9 +143,11 @@ public final class ReconnectingConnection implements Connection {
         @Override
         public void onHandshakeStage(HandshakeStage stage) {
             if (stage == HandshakeStage.CONNECTED || stage == HandshakeStage.WAITING_FOR_BUDGET) {
-if (!exclusive) { scheduleAttempt(CONNECTED_INTERVAL.plusNanos(scheduler.getNanoTime() - lastAttemptNanos)); }
+                if (!exclusive) {
+                    scheduleAttempt(CONNECTED_INTERVAL.plusNanos(scheduler.getNanoTime() - lastAttemptNanos));
+                }
             } else if (stage == HandshakeStage.LINK_CONFIRMED || stage == HandshakeStage.ANSWERED) {
-exclusive = true;
+                exclusive = true;
                 cancelOtherAttempts();
                 pendingAttempts.add(this);
             } else if (lastSessionAccepted) {

@@ -122,6 +122,11 @@ final class SimulatedGroupCoordinator {
     GroupWriter createWriter(Scheduler process) {
         return new GroupWriter() {
             @Override
+            public void refreshCoordinator(String routingGroup) {
+                // The model has no routing.
+            }
+
+            @Override
             public void commitOffsets(
                     ProducerIdentity producer,
                     String routingGroup,

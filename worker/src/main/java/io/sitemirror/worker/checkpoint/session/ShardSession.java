@@ -82,6 +82,7 @@ public final class ShardSession {
     }
 
     public void beginTransaction(Runnable onSuccess) {
+        context.commitScheduler().execute(() -> context.commitWriter().refreshCoordinator(routingGroup));
         context.transactions().addOffsets(getProducer(), routingGroup, guardTask(onSuccess), this::fail);
     }
 

@@ -107,6 +107,11 @@ public final class BrokerGroupWriter implements GroupWriter {
     }
 
     @Override
+    public void refreshCoordinator(String routingGroup) {
+        coordinators.refreshCoordinator(routingGroup);
+    }
+
+    @Override
     public void appendRecords(
             ProducerIdentity producer,
             TopicPartition partition,

@@ -225,7 +225,8 @@ final class SessionRegistry implements Session.Observer {
         return true;
     }
 
-    private void connectSession(Session session, Service service, InetSocketAddress address, @Nullable TlsCredentials credentials) {
+    private void connectSession(
+            Session session, Service service, InetSocketAddress address, @Nullable TlsCredentials credentials) {
         if (address.isUnresolved()) {
             session.abort(new UnknownHostException("cannot resolve host " + address.getHostString()));
             return;
@@ -239,7 +240,9 @@ final class SessionRegistry implements Session.Observer {
                 }
                 session.startClientHandshake(credentials);
                 // The next attempt of a directory connection goes to another worker.
-                if (pacer != null && service != Service.DIRECTORY && openSessionCounts.containsKey(session.getPeerSite())) {
+                if (pacer != null
+                        && service != Service.DIRECTORY
+                        && openSessionCounts.containsKey(session.getPeerSite())) {
                     session.onLinkConfirmed();
                 }
             } else {

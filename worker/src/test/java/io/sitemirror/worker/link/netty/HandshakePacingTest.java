@@ -3,21 +3,21 @@ package io.sitemirror.worker.link.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.net.ServerSocket;
-import java.net.InetAddress;
-import java.util.function.Supplier;
-import io.sitemirror.worker.config.HostPort;
-import java.util.stream.IntStream;
 import io.netty.buffer.ByteBuf;
+import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.ReconnectingConnection;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A worker without a lease opens all its connections at once, as it does after a start or an outage. */
@@ -54,10 +54,12 @@ class HandshakePacingTest extends TransportFixture {
                 return new HostPort("127.0.0.1", silent.getLocalPort());
             };
             Scheduler scheduler = north.transport().getPacers().getScheduler();
-            scheduler.execute(() -> new ReconnectingConnection(north.transport(), scheduler, "harbor", addresses, Service.BUDGET, handler));
+            scheduler.execute(() -> new ReconnectingConnection(
+                    north.transport(), scheduler, "harbor", addresses, Service.BUDGET, handler));
 
-            await().atMost(TIMEOUT).until(() -> IntStream.range(1, dialNanos.size())
-                    .anyMatch(index -> dialNanos.get(index) - dialNanos.get(index - 1) > 2_500_000_000L));
+            await().atMost(TIMEOUT)
+                    .until(() -> IntStream.range(1, dialNanos.size())
+                            .anyMatch(index -> dialNanos.get(index) - dialNanos.get(index - 1) > 2_500_000_000L));
         }
     }
 
