@@ -22,6 +22,7 @@ final class LibraryPreloader {
 
     private LibraryPreloader() {}
 
+    @SuppressWarnings("IgnoredPureGetter") // The calls run class initializers.
     static void startLoading() {
         // SLF4J prints a warning if a thread logs while another initializes it.
         LoggerFactory.getILoggerFactory();

@@ -70,26 +70,19 @@ final class Worker {
         ProblemRegistry problems = new ProblemRegistry();
         WorkerInfo self = new WorkerInfo(addresses.advertised(), new SecureRandom().nextLong());
 
-        FutureTask<NettyTransport> transportStart = new FutureTask<>(() -> {
-            LibraryPreloader.waitForNetty();
-            return NettyTransport.start(site, config, addresses.listen(), problems);
-        });
-        DaemonThreads.createThread("link-start", transportStart).start();
+        Future<NettyTransport> transportStart = startTransport(site, config, addresses, problems);
         LibraryPreloader.waitForKafkaAndCodecs();
         KafkaClients clients = localSite.createKafkaClients().withResponsiveBootstrapServers();
-        Admin admin = clients.createAdmin("admin");
-        components.push(() -> admin.close(Duration.ZERO));
+        Admin admin = createAdmin(clients, "admin");
         KafkaClients catalogClients = clients.withShortRequestTimeout();
-        Admin catalogAdmin = catalogClients.createAdmin("catalog");
-        components.push(() -> catalogAdmin.close(Duration.ZERO));
+        Admin catalogAdmin = createAdmin(catalogClients, "catalog");
         InternalTopics internalTopics = register(new InternalTopics(catalogAdmin, config, problems));
         CatalogStore catalogStore =
                 register(CatalogStore.start(site, config, catalogClients, catalogAdmin, internalTopics, problems));
         ObservableValue<TopicCatalog> catalog = catalogStore.getCatalog();
 
         // Both addresses are bound before it joins, so that a worker that cannot start never takes shards.
-        NettyTransport transport = waitForTransport(transportStart);
-        components.addLast(transport);
+        NettyTransport transport = register(waitForTransport(transportStart));
         HttpEndpoints http = register(HttpEndpoints.bind(addresses.http()));
         WarmUp warmUp = new WarmUp();
         GroupMembership membership =
@@ -155,10 +148,7 @@ final class Worker {
                 .serve(operations);
         http.serve(status, groupId -> PositionsCommand.createTable(positions.getPositions(groupId)));
 
-        components.push(() -> {
-            membership.close();
-            Thread.sleep(HANDOVER_INTERVAL.toMillis());
-        });
+        components.push(() -> handOverShards(membership));
         LOG.info("Worker of site {} started: {}", site, addresses);
         return catalogStore.getFatalError();
     }
@@ -175,6 +165,16 @@ final class Worker {
         LOG.info("Worker stopped");
     }
 
+    private static Future<NettyTransport> startTransport(
+            String site, ObservableValue<MirrorConfig> config, WorkerAddresses addresses, ProblemRegistry problems) {
+        FutureTask<NettyTransport> transportStart = new FutureTask<>(() -> {
+            LibraryPreloader.waitForNetty();
+            return NettyTransport.start(site, config, addresses.listen(), problems);
+        });
+        DaemonThreads.createThread("link-start", transportStart).start();
+        return transportStart;
+    }
+
     private static NettyTransport waitForTransport(Future<NettyTransport> transportStart)
             throws IOException, InterruptedException {
         try {
@@ -185,6 +185,17 @@ final class Worker {
             }
             throw ExceptionUtils.asRuntimeException(e.getCause());
         }
+    }
+
+    private static void handOverShards(GroupMembership membership) throws InterruptedException {
+        membership.close();
+        Thread.sleep(HANDOVER_INTERVAL.toMillis());
+    }
+
+    private Admin createAdmin(KafkaClients clients, String name) {
+        Admin admin = clients.createAdmin(name);
+        components.push(() -> admin.close(Duration.ZERO));
+        return admin;
     }
 
     private <T extends AutoCloseable> T register(T component) {
