@@ -121,19 +121,21 @@ final class GroupMember {
         }
     }
 
-    /** Leaves the group, and runs {@code onDone} whether or not the coordinator answered. */
+    /** Leaves the group, with retries, and then runs {@code onDone}. */
     void leaveGroup(Runnable onDone) {
         state = State.LEFT;
         transitionCount++;
-        Runnable onResult = () -> {
-            onChange.run();
-            onDone.run();
-        };
         protocol.removeMember(
                 context.self().address().toString(),
                 "the worker is shutting down",
-                onResult,
-                failure -> onResult.run());
+                () -> {
+                    onChange.run();
+                    onDone.run();
+                },
+                failure -> {
+                    onChange.run();
+                    context.scheduler().schedule(RETRY_BACKOFF, () -> leaveGroup(onDone));
+                });
     }
 
     void sendHeartbeat() {

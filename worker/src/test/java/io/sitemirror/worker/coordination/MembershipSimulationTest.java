@@ -134,6 +134,17 @@ class MembershipSimulationTest {
     }
 
     @Test
+    void repeatsALeaveRequestThatAFormerCoordinatorRejected() {
+        Site north = startSite(WORKER_COUNT);
+        north.coordinator.rejectNextRemoval();
+
+        north.getWorker(2).membership().startLeaving();
+        deployment.advanceMillis(500);
+
+        assertThat(north.getAssignment().workers()).hasSize(WORKER_COUNT - 1);
+    }
+
+    @Test
     void restartedWorkerReplacesItsOldIncarnationWithoutAnObserver() {
         startSite(1).startWorker(0);
 

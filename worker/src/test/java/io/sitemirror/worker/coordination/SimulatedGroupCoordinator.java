@@ -61,6 +61,7 @@ final class SimulatedGroupCoordinator {
     private int memberIdCount;
     private int evictionCount;
     private int stableReplacementCount;
+    private boolean removalRejected;
     private boolean available = true;
 
     SimulatedGroupCoordinator(ManualScheduler simulation, Random random) {
@@ -98,6 +99,10 @@ final class SimulatedGroupCoordinator {
         } else {
             isolatedInstances.remove(address.toString());
         }
+    }
+
+    void rejectNextRemoval() {
+        removalRejected = true;
     }
 
     void deleteGroup() {
@@ -291,6 +296,10 @@ final class SimulatedGroupCoordinator {
         public void removeMember(
                 String instanceId, String reason, Runnable onSuccess, Consumer<KafkaException> onFailure) {
             sendRequest(REQUEST_TIMEOUT, unused -> onSuccess.run(), onFailure, reply -> {
+                if (removalRejected) {
+                    removalRejected = false;
+                    throw new NotCoordinatorException("moved");
+                }
                 evictionCount += instanceId.equals(ownInstanceId) ? 0 : 1;
                 removeInstance(instanceId);
                 reply.onSuccess().accept(instanceId);
