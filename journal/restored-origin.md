@@ -42,6 +42,12 @@ the existing search of the copy. Its answer is exact for a value, because Kafka 
 record had removed the value from the copy, the origin would have that later record, or neither. A tombstone or a record below the
 copy's log start can be gone for an ordinary reason. Copying again would then break P2 without any restore, so the range is reported instead.
 
+A target that does not know its last record sends a fingerprint without an epoch, which asks for the origin's. The examples
+passed without that in two more cases, which `RestoreSimulationTest` found by compacting and deleting at random: the restored log was
+shorter than the position and the copy had no common record left; and a takeover found the last record neither in the copy nor in the offset syncs. The
+second occurred in 19 of 20,000 seeds. The simulation requires that every record at the origin is copied or reported, and that no record
+is repeated without a restore.
+
 ## Wrong guesses
 
 The first version validated the common record only if it had the reported epoch. Real brokers showed a missed record when

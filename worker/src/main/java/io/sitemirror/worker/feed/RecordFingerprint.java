@@ -35,19 +35,26 @@ public record RecordFingerprint(OriginHeader coordinates, long timestamp, int ch
     }
 
     /**
-     * Returns the fingerprint by which a copy that ends with this record validates {@code position}. Unless the record has
-     * the position's leader epoch and a lower offset, the origin may have lost it, and the result {@link #isUnknown}.
+     * Returns the fingerprint by which a copy that ends with {@code lastRecord} validates {@code position}. Unless that
+     * record has the position's leader epoch and a lower offset, the origin may have lost it, and the result {@link
+     * #isUnknown}. The start position of a copy without records needs no validation.
      */
-    public @Nullable RecordFingerprint toLastRecordBefore(OriginPosition position) {
-        if (coordinates.leaderEpoch() == position.leaderEpoch() && coordinates.isBefore(position)) {
-            return this;
+    public static @Nullable RecordFingerprint selectForPosition(
+            OriginPosition position, @Nullable RecordFingerprint lastRecord) {
+        if (lastRecord == null || !lastRecord.coordinates.topicId().equals(position.topicId())) {
+            return position.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH ? null : createUnknownBefore(position);
         }
-        return position.offset() > 0 && coordinates.topicId().equals(position.topicId())
-                ? new RecordFingerprint(
-                        new OriginHeader(position.topicId(), OriginPosition.UNKNOWN_EPOCH, position.offset() - 1),
-                        -1,
-                        0)
-                : null;
+        return (lastRecord.coordinates.leaderEpoch() == position.leaderEpoch()
+                        && lastRecord.coordinates.isBefore(position))
+                ? lastRecord
+                : createUnknownBefore(position);
+    }
+
+    /** Returns a fingerprint that {@link #isUnknown}, or null if no offset precedes {@code position}. */
+    public static @Nullable RecordFingerprint createUnknownBefore(OriginPosition position) {
+        OriginHeader coordinates =
+                new OriginHeader(position.topicId(), OriginPosition.UNKNOWN_EPOCH, position.offset() - 1);
+        return position.offset() > 0 ? new RecordFingerprint(coordinates, -1, 0) : null;
     }
 
     /** Returns whether this identifies no record, and asks the origin for an {@link OtherLastRecord}. */

@@ -146,7 +146,10 @@ final class RecordQueue implements FeedListener {
             problems.reportDivergence(firstLostOffset, lostEndOffset);
         }
         originEndOffset = resumePosition.offset();
-        addEntry(new Discontinuity(resumePosition, false, lastCommonRecord));
+        addEntry(new Discontinuity(
+                resumePosition,
+                false,
+                lastCommonRecord != null ? lastCommonRecord : RecordFingerprint.createUnknownBefore(resumePosition)));
     }
 
     @Nullable
@@ -215,7 +218,7 @@ final class RecordQueue implements FeedListener {
         }
         clear();
         position = resumePosition;
-        lastCopiedRecord = position == null || lastRecord == null ? null : lastRecord.toLastRecordBefore(position);
+        lastCopiedRecord = position == null ? null : RecordFingerprint.selectForPosition(position, lastRecord);
         return true;
     }
 

@@ -2,43 +2,20 @@ package io.sitemirror.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
-import io.sitemirror.worker.source.DataLaneFixture;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
-import io.sitemirror.worker.topic.OriginTopic;
-import io.sitemirror.worker.topic.RemoteTopic;
-import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.header.Header;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * The production source, link feed and sink, when the last copied record does not show whether the origin was restored
- * from a snapshot. Timestamps number the committed records of all histories.
- */
-class RestoredOriginTest {
-    private static final ProducerIdentity PRODUCER = new ProducerIdentity("application", 1, (short) 0);
-
-    private final DataLaneFixture lane = new DataLaneFixture(new Random(1), UnaryOperator.identity());
-    private final SinkFixture target = new SinkFixture(lane.simulation, new Random(1), 1, 1);
-    private final SimulatedLog copy = target.getLog(0);
-    private SimulatedLog origin;
+/** The last copied record does not show whether the origin was restored. Timestamps number the committed records. */
+class RestoredOriginTest extends LinkedSinkScenario {
     private long recordCount;
-
-    @AfterEach
-    void closeLane() {
-        lane.close();
-    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 90, 100})
@@ -160,15 +137,7 @@ class RestoredOriginTest {
     }
 
     private void copyInitialRecords(String cleanupPolicy, int count) {
-        lane.createExportedTopic("orders", 1);
-        origin = lane.getLog("orders", 0);
-        OriginTopic topic =
-                new OriginTopic("north", "orders", origin.getTopicId(), 1, Map.of("cleanup.policy", cleanupPolicy));
-        RemoteTopic remoteTopic = new RemoteTopic(topic, SinkFixture.COPY, copy.getTopicId(), 1, 1_000, true);
-        lane.catalog.set(new TopicCatalog(true, Map.of("orders", topic), Map.of(), Map.of()));
-        target.catalog.set(new TopicCatalog(true, Map.of(), Map.of(SinkFixture.COPY, remoteTopic), Map.of()));
-        target.syncs.restoresTrailingProgress = true;
-        target.feedFactory = process -> lane.feed;
+        createTopic(cleanupPolicy);
         appendRecords(count);
         assertEachRecordIsCopiedOnce();
     }
@@ -190,22 +159,8 @@ class RestoredOriginTest {
         origin.compact(record -> record.timestamp() == Long.MAX_VALUE);
     }
 
-    private void appendAbortedTransaction() {
-        origin.appendTransactionalRecords(PRODUCER, createRecord(Long.MAX_VALUE));
-        origin.appendMarker(PRODUCER, false);
-    }
-
     private static void compactLog(SimulatedLog log, long firstTimestamp, long endTimestamp) {
         log.compact(record -> record.timestamp() >= firstTimestamp && record.timestamp() < endTimestamp);
-    }
-
-    /** Lets a new worker take over the partition, copy it and release it. */
-    private void runSink() {
-        SinkFixture.Worker worker = target.startOwner();
-        target.advanceMillis(20_000);
-        target.owners.set(0, target.startWorker().membership().getSelf());
-        worker.membership().refreshView();
-        target.advanceMillis(1_000);
     }
 
     private void assertEachRecordIsCopiedOnce() {

@@ -194,7 +194,8 @@ public final class DataLaneFixture implements AutoCloseable {
         public RecordFingerprint getLastRecord() {
             return lastRecord == null
                     ? null
-                    : RecordFingerprint.of(position.topicId(), lastRecord).toLastRecordBefore(position);
+                    : RecordFingerprint.selectForPosition(
+                            position, RecordFingerprint.of(position.topicId(), lastRecord));
         }
 
         @Override
