@@ -6,7 +6,8 @@ import io.sitemirror.worker.feed.ZstdEncoder.Level;
 public enum Compression {
     NONE,
     FAST,
-    SPLIT,
+    FAST_SPLIT,
+    MEDIUM_SPLIT,
     STRONG_SPLIT,
     STRONG;
 
@@ -14,7 +15,8 @@ public enum Compression {
     Level getMainLevel() {
         return switch (this) {
             case NONE, FAST -> Level.FASTEST;
-            case SPLIT -> Level.MEDIUM;
+            case FAST_SPLIT -> Level.FAST;
+            case MEDIUM_SPLIT -> Level.MEDIUM;
             case STRONG_SPLIT, STRONG -> Level.STRONG;
         };
     }
@@ -26,6 +28,6 @@ public enum Compression {
 
     /** Returns whether the frame is compressed as the parts of a {@link SplitFrame}. */
     boolean isSplit() {
-        return this == SPLIT || this == STRONG_SPLIT;
+        return this == FAST_SPLIT || this == MEDIUM_SPLIT || this == STRONG_SPLIT;
     }
 }

@@ -10,8 +10,8 @@ final class ZstdEncoder implements AutoCloseable {
     private static final int WINDOW_LOG = 21;
 
     enum Level {
-/** Live traffic finds its context outside the CPU cache, so a small hash table saves a fifth of the time. */
-FASTEST,
+        /** Live traffic finds its context outside the CPU cache, so a small hash table saves a fifth of the time. */
+        FASTEST,
         FAST,
         MEDIUM,
         STRONG
@@ -33,7 +33,7 @@ FASTEST,
         // With their default minimum match of 5, levels 2 to 9 can compress JSON events worse than level 1.
         switch (level) {
             case FASTEST -> context.setLevel(1).setHashLog(13);
-case FAST -> context.setLevel(1);
+            case FAST -> context.setLevel(1);
             case MEDIUM -> context.setLevel(5).setMinMatch(7).setHashLog(16).setSearchLog(4);
             case STRONG -> context.setLevel(8).setMinMatch(7).setHashLog(16).setSearchLog(3);
         }

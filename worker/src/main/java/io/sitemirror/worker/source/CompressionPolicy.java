@@ -5,23 +5,22 @@ import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Selects the compression of each payload of one connection; journal/frame-format.md has the measurements.
  *
  * <p>The link is the limit while the sender waits for it longer than for records, and at least a fifth as long as it
- * encodes. It then uses the compression that samples have shown to be the smallest. The topics of a payload that did not
+ * encodes. It then uses the compression that samples have shown to be the smallest, and accepts
+ * smaller gains while it waits four times as long as it encodes. The topics of a payload that did not
  * shrink may send a multiple of its size uncompressed before they are compressed again.
  */
 final class CompressionPolicy {
     /** Other compressions than {@code FAST} start with this much spare time and end with none. */
     private static final long MAX_SPARE_NANOS = Duration.ofMillis(300).toNanos();
 
-    private static final int BLOCKED_TIME_WEIGHT = 5;
-
-    /** A compression replaces one that takes less CPU only if its samples are smaller by this fraction. */
-    private static final double MIN_GAIN = 0.06;
+    private static final int IDLE_TIME_WEIGHT = 5;
 
     /** A sample takes as long as 1.5 MiB of {@code FAST} compression. Its interval doubles up to the maximum. */
     private static final long MIN_SAMPLE_INTERVAL_BYTES = 1 << 20;
@@ -46,28 +45,61 @@ final class CompressionPolicy {
      */
     record Plan(Compression compression, boolean sampleDue, Object2LongMap<String> sizesByTopic) {}
 
+    /** A condition under which CPU time is spent on a smaller size, and the compression that it selects. */
+    private static final class Tier {
+        private final int blockedTimeWeight;
+        private final int encodingTimeWeight;
+
+        /** A compression replaces one that takes less CPU only if its samples are smaller by this fraction. */
+        private final double minGain;
+
+        private Compression compression = Compression.FAST;
+        private long spareNanos;
+        private boolean active;
+
+        Tier(int blockedTimeWeight, int encodingTimeWeight, double minGain) {
+            this.blockedTimeWeight = blockedTimeWeight;
+            this.encodingTimeWeight = encodingTimeWeight;
+            this.minGain = minGain;
+        }
+
+        void addSpareTime(long nanos) {
+            spareNanos = Math.max(0, Math.min(spareNanos + nanos, MAX_SPARE_NANOS));
+            active = spareNanos == MAX_SPARE_NANOS || (active && spareNanos > 0);
+        }
+
+        void selectCompression(Map<Compression, Double> sampleSizes) {
+            double smallestSize = Double.POSITIVE_INFINITY;
+            for (Map.Entry<Compression, Double> entry : sampleSizes.entrySet()) {
+                if (entry.getValue() < (1 - minGain) * smallestSize) {
+                    compression = entry.getKey();
+                    smallestSize = entry.getValue();
+                }
+            }
+        }
+    }
+
+    private final Tier limitedLink = new Tier(5, 1, 0.06);
+    private final Tier idleEncoder = new Tier(1, 4, 0.02);
+    private final List<Tier> tiers = List.of(limitedLink, idleEncoder);
     private final Object2LongOpenHashMap<String> rawAllowancesByTopic = new Object2LongOpenHashMap<>();
     private final Map<Compression, Double> sampleSizes = new EnumMap<>(Compression.class);
-    private boolean linkLimited;
-    private long spareNanos;
-    private Compression smallestCompression = Compression.FAST;
+
     private long sampleIntervalBytes;
     private long unsampledBytes;
 
     /** Records that the sender had output that the link did not accept. */
     void addBlockedTime(long nanos) {
-        spareNanos = Math.min(spareNanos + BLOCKED_TIME_WEIGHT * nanos, MAX_SPARE_NANOS);
-        linkLimited |= spareNanos == MAX_SPARE_NANOS;
+        tiers.forEach(tier -> tier.addSpareTime(tier.blockedTimeWeight * nanos));
     }
 
     /** Records that the sender had no records, so the link is not what limits it. */
     void addIdleTime(long nanos) {
-        addEncodingTime(BLOCKED_TIME_WEIGHT * nanos);
+        addEncodingTime(IDLE_TIME_WEIGHT * nanos);
     }
 
     void addEncodingTime(long nanos) {
-        spareNanos = Math.max(spareNanos - nanos, 0);
-        linkLimited &= spareNanos > 0;
+        tiers.forEach(tier -> tier.addSpareTime(-tier.encodingTimeWeight * nanos));
     }
 
     Plan planPayload(Object2LongMap<String> sizesByTopic) {
@@ -79,11 +111,11 @@ final class CompressionPolicy {
             incompressibleSize += rawAllowancesByTopic.getLong(entry.getKey()) >= size ? size : 0;
         }
         if (incompressibleSize
-                > (linkLimited ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION) * payloadSize) {
+                > (limitedLink.active ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION) * payloadSize) {
             sizesByTopic.forEach((topic, size) -> rawAllowancesByTopic.addTo(topic, -size));
             return new Plan(Compression.NONE, false, sizesByTopic);
         }
-        if (!linkLimited || incompressibleSize > RAW_PAYLOAD_FRACTION * payloadSize) {
+        if (!limitedLink.active || incompressibleSize > RAW_PAYLOAD_FRACTION * payloadSize) {
             return new Plan(Compression.FAST, false, sizesByTopic);
         }
         unsampledBytes += payloadSize;
@@ -93,7 +125,7 @@ final class CompressionPolicy {
             sampleIntervalBytes =
                     Math.min(Math.max(MIN_SAMPLE_INTERVAL_BYTES, 2 * sampleIntervalBytes), MAX_SAMPLE_INTERVAL_BYTES);
         }
-        return new Plan(smallestCompression, sampleDue, sizesByTopic);
+        return new Plan((idleEncoder.active ? idleEncoder : limitedLink).compression, sampleDue, sizesByTopic);
     }
 
     /** Records that {@code size} bytes of the payload of {@code plan} became {@code encodedSize} bytes. */
@@ -116,12 +148,6 @@ final class CompressionPolicy {
         frameSizes.forEach((compression, size) -> sampleSizes.merge(
                 compression, (double) size, (previous, current) -> PREVIOUS_SAMPLES_WEIGHT * previous + current));
         sampleSizes.remove(Compression.NONE);
-        double smallestSize = Double.POSITIVE_INFINITY;
-        for (Map.Entry<Compression, Double> entry : sampleSizes.entrySet()) {
-            if (entry.getValue() < (1 - MIN_GAIN) * smallestSize) {
-                smallestCompression = entry.getKey();
-                smallestSize = entry.getValue();
-            }
-        }
+        tiers.forEach(tier -> tier.selectCompression(sampleSizes));
     }
 }

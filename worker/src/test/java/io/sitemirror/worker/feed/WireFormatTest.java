@@ -72,7 +72,7 @@ class WireFormatTest {
                 for (int index = 0; index < size; index++) {
                     text[index] = characters[alphabet[random.nextInt(alphabet.length)]];
                 }
-                ByteBuf frame = encoder.encodeFrame(Unpooled.wrappedBuffer(text), Compression.SPLIT);
+                ByteBuf frame = encoder.encodeFrame(Unpooled.wrappedBuffer(text), Compression.FAST_SPLIT);
 
                 assertThat(decoder.decodeFrame(frame)).isEqualTo(ByteBuffer.wrap(text));
                 frame.release();
@@ -93,7 +93,7 @@ class WireFormatTest {
         try (FrameEncoder encoder = new FrameEncoder()) {
             Map<Compression, Integer> sizes = encoder.measureFrameSizes(payload);
 
-            assertThat(sizes.get(Compression.SPLIT)).isLessThan(sizes.get(Compression.FAST) * 9 / 10);
+            assertThat(sizes.get(Compression.FAST_SPLIT)).isLessThan(sizes.get(Compression.FAST) * 9 / 10);
         }
     }
 
@@ -102,7 +102,10 @@ class WireFormatTest {
         List<byte[]> frames = new ArrayList<>();
         try (FrameEncoder encoder = new FrameEncoder()) {
             appendFrames(
-                    encoder, Unpooled.copiedBuffer("1,2,3,", StandardCharsets.US_ASCII), Compression.SPLIT, frames);
+                    encoder,
+                    Unpooled.copiedBuffer("1,2,3,", StandardCharsets.US_ASCII),
+                    Compression.FAST_SPLIT,
+                    frames);
         }
         // The two decimal digits become hexadecimal ones.
         Unpooled.wrappedBuffer(frames.get(0)).setInt(4, 0).setInt(8, 2);

@@ -68,11 +68,22 @@ class CompressionPolicyTest {
     }
 
     @Test
+    void acceptsASmallGainOnlyWhileTheEncoderIsMostlyIdle() {
+        policy.addBlockedTime(ONE_SECOND_NANOS);
+        assertThat(selectAfterSamples(75, 74, 97)).isEqualTo(Compression.FAST_SPLIT);
+        assertThat(selectAfterSamples(75, 72, 97)).isEqualTo(Compression.STRONG_SPLIT);
+
+        policy.addEncodingTime(ONE_SECOND_NANOS / 10);
+        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST_SPLIT);
+    }
+
+    @Test
     void selectsACostlierCompressionOnlyIfItGainsEnough() {
         policy.addBlockedTime(ONE_SECOND_NANOS);
+        policy.addEncodingTime(ONE_SECOND_NANOS / 10);
 
         assertThat(selectAfterSamples(97, 95, 96)).isEqualTo(Compression.FAST);
-        assertThat(selectAfterSamples(75, 72, 97)).isEqualTo(Compression.SPLIT);
+        assertThat(selectAfterSamples(75, 72, 97)).isEqualTo(Compression.FAST_SPLIT);
         assertThat(selectAfterSamples(85, 76, 92)).isEqualTo(Compression.STRONG_SPLIT);
         assertThat(selectAfterSamples(120, 80, 66)).isEqualTo(Compression.STRONG);
     }
@@ -109,7 +120,7 @@ class CompressionPolicyTest {
                 400,
                 Compression.FAST,
                 100,
-                Compression.SPLIT,
+                Compression.FAST_SPLIT,
                 splitSize,
                 Compression.STRONG_SPLIT,
                 strongSplitSize,
