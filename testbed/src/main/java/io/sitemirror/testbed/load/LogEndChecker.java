@@ -6,14 +6,11 @@ import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -62,13 +59,10 @@ final class LogEndChecker {
     private List<Integer> findUnfencedReplicas(TopicPartition partition) {
         brokers.getMetadata().addTopic(partition.topic());
         Cluster cluster = brokers.getMetadata().fetch();
-        PartitionInfo info = cluster.partition(partition);
-        return info == null
-                ? List.of()
-                : Arrays.stream(info.replicas())
-                        .map(Node::id)
-                        .filter(brokerId -> cluster.nodeById(brokerId) != null)
-                        .toList();
+        return brokers.getMetadata().partitionMetadataIfCurrent(partition).stream()
+                .flatMap(state -> state.replicaIds.stream())
+                .filter(brokerId -> cluster.nodeById(brokerId) != null)
+                .toList();
     }
 
     private void sendRequest(int brokerId, List<Check> checks) {
