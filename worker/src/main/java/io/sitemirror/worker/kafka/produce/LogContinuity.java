@@ -31,6 +31,14 @@ final class LogContinuity {
         endOffset = newEndOffset;
     }
 
+    /** Notes the answer to a query that was sent at {@code sentNanos}, if it shows that the log has lost nothing. */
+    void recordEpochEnd(long sentNanos, @Nullable EpochEndOffset end) {
+        if (isIntact(end)) {
+            confirmed = true;
+            confirmedNanos = sentNanos;
+        }
+    }
+
     /** Evaluates the end of the expected leader epoch. After an error, the appender's user must read the log again. */
     @Nullable
     KafkaException checkEpochEnd(@Nullable EpochEndOffset end) {
@@ -38,7 +46,7 @@ final class LogContinuity {
         if (end == null || error != Errors.NONE) {
             return error.exception();
         }
-        if (Math.max(0, end.endOffset()) >= endOffset) {
+        if (isIntact(end)) {
             return null;
         }
         KafkaException failure = new InconsistentTopicIdException(
@@ -46,5 +54,9 @@ final class LogContinuity {
                         .formatted(end.endOffset(), endOffset));
         endOffset = 0;
         return failure;
+    }
+
+    private boolean isIntact(@Nullable EpochEndOffset end) {
+        return end != null && end.errorCode() == Errors.NONE.code() && Math.max(0, end.endOffset()) >= endOffset;
     }
 }

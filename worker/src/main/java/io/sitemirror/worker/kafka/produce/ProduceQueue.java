@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
@@ -45,6 +47,7 @@ final class ProduceQueue {
     /** Netty pools buffers of up to 1 MiB; a larger request would be allocated and zeroed each time. */
     private static final int TARGET_REQUEST_SIZE = 1_010_000;
 
+    private static final int MAX_EARLY_CONFIRMATION_COUNT = 1_000;
     /** The errors that a broker returns only before it has appended. NOT_LEADER_OR_FOLLOWER is not one of them. */
     private static final Set<Errors> REJECTIONS = EnumSet.of(
             Errors.NOT_ENOUGH_REPLICAS,
@@ -183,22 +186,36 @@ final class ProduceQueue {
             }
             Long openedNanos = connectedNanos.get(connectionIndex);
             long nowNanos = eventLoop.getNanoTime();
-            List<Append> unconfirmed = appends.values().stream()
-                    .filter(append -> append.batch().producer().producerId() >= 0
-                            && (openedNanos == null || !append.continuity().isConfirmed(openedNanos, nowNanos)))
-                    .toList();
+            Predicate<Append> isUnconfirmed =
+                    append -> append.batch().producer().producerId() >= 0
+                            && (openedNanos == null || !append.continuity().isConfirmed(openedNanos, nowNanos));
+            List<Append> unconfirmed =
+                    appends.values().stream().filter(isUnconfirmed).toList();
             if (unconfirmed.isEmpty()) {
                 send();
                 return;
             }
+            // Including the queued batches saves their requests this round trip.
+            Map<TopicPartition, Append> queried = new HashMap<>();
+            Stream.concat(
+                            unconfirmed.stream(),
+                            unsentAppends.stream()
+                                    .limit(MAX_EARLY_CONFIRMATION_COUNT)
+                                    .filter(isUnconfirmed))
+                    .forEach(append -> queried.putIfAbsent(append.partition().topicPartition(), append));
             EpochEndQuery query = new EpochEndQuery();
-            unconfirmed.forEach(append -> query.addPartition(
-                    append.partition().topicPartition(), append.leaderEpoch(), append.leaderEpoch()));
+            queried.forEach(
+                    (partition, append) -> query.addPartition(partition, append.leaderEpoch(), append.leaderEpoch()));
             brokers.<OffsetsForLeaderEpochResponse>send(
                     brokerId,
                     connectionIndex,
                     query.toRequest(),
-                    response -> onEpochEnds(unconfirmed, EpochEndQuery.parseResponse(response)),
+                    response -> {
+                        Map<TopicPartition, EpochEndOffset> ends = EpochEndQuery.parseResponse(response);
+                        queried.forEach((partition, append) ->
+                                append.continuity().recordEpochEnd(nowNanos, ends.get(partition)));
+                        onEpochEnds(unconfirmed, ends);
+                    },
                     this::rejectAllAppends);
         }
 

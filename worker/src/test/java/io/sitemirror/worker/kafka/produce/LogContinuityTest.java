@@ -1,0 +1,23 @@
+package io.sitemirror.worker.kafka.produce;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LogContinuityTest {
+    @ParameterizedTest
+    @CsvSource({"NONE, 10, true", "NONE, 9, false", "FENCED_LEADER_EPOCH, 10, false"})
+    void intactEpochEndConfirmsTheLogForConnectionsThatWereAlreadyOpen(Errors error, long endOffset, boolean expected) {
+        LogContinuity continuity = new LogContinuity();
+        continuity.recordAppend(0, 10);
+
+        continuity.recordEpochEnd(
+                200, new EpochEndOffset().setErrorCode(error.code()).setEndOffset(endOffset));
+
+        assertThat(continuity.isConfirmed(100, 400)).isEqualTo(expected);
+        assertThat(continuity.isConfirmed(300, 400)).isFalse();
+    }
+}
