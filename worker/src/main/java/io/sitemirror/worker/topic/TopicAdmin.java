@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic;
 
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import io.sitemirror.worker.coordination.GroupMembership;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.group.GroupRecord;
@@ -62,10 +63,15 @@ public final class TopicAdmin {
         }
     }
 
-    /** Describes {@code __consumer_offsets}, after a coordinator lookup that makes a new cluster create it. */
+    /** Describes {@code __consumer_offsets}, and makes a new cluster create it. */
     static TopicDescription describeOffsetsTopic(Admin admin) {
-        getResult(admin.listConsumerGroupOffsets(GroupMembership.GROUP_ID).all());
-        return getResult(describeTopic(admin, GroupRecord.TOPIC));
+        try {
+            return getResult(describeTopic(admin, GroupRecord.TOPIC));
+        } catch (UnknownTopicOrPartitionException e) {
+            // Only if needed, because this call keeps waiting for a frozen coordinator after its replacement.
+            getResult(admin.listConsumerGroupOffsets(GroupMembership.GROUP_ID).all());
+            return getResult(describeTopic(admin, GroupRecord.TOPIC));
+        }
     }
 
     static Future<TopicDescription> describeTopic(Admin admin, String name) {
