@@ -5,6 +5,7 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.membership.BrokerGroupProtocol;
 import io.sitemirror.worker.kafka.membership.GroupProtocol;
+import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -36,10 +37,13 @@ public final class GroupMembership implements Membership, AutoCloseable {
     GroupMembership(WorkerContext context, SiteRegistry registry, GroupProtocol protocol, Runnable stopScheduler) {
         this.context = context;
         this.stopScheduler = stopScheduler;
+        // Other sites would otherwise repeat their handshakes while this worker waits for its brokers.
+        Announcer directoryAnnouncer = new Announcer(context, Service.DIRECTORY);
         registry.getIdentity()
                 .thenAccept(identity -> context.scheduler().execute(() -> {
                     if (!leaving) {
-                        coordinator = new SiteCoordinator(context, identity, registry, protocol, assignments);
+                        coordinator = new SiteCoordinator(
+                                context, identity, registry, protocol, directoryAnnouncer, assignments);
                         earlyConfirmations.forEach(coordinator.getMember()::confirmAssignment);
                         coordinator.getMember().joinGroup();
                     }

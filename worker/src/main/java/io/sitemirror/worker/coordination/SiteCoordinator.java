@@ -38,6 +38,7 @@ final class SiteCoordinator {
             SiteIdentity identity,
             SiteRegistry registry,
             GroupProtocol protocol,
+            Announcer directoryAnnouncer,
             ObservableValue<Map<String, SiteAssignment>> assignments) {
         this.context = context;
         this.identity = identity;
@@ -47,7 +48,7 @@ final class SiteCoordinator {
         memberLookup = new MemberLookup(member, protocol, failureDetector::setWorkers);
         verifier = new ClusterIdVerifier(context, registry, identity.clusterId());
         heartbeatAnnouncer = new Announcer(context, Service.HEARTBEAT);
-        directoryAnnouncer = new Announcer(context, Service.DIRECTORY);
+        this.directoryAnnouncer = directoryAnnouncer;
         tickTimer = context.scheduler().scheduleRepeatedly(FailureDetector.TICK_INTERVAL, this::onTick);
         configSubscription = context.config().subscribe(context.scheduler(), this::onConfigChange);
     }

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.topic;
 
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import io.sitemirror.worker.coordination.GroupMembership;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.group.GroupRecord;
@@ -35,6 +34,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * Blocking topic operations on the local cluster, which throw {@link KafkaException}. Batch operations pass the failure
