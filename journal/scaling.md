@@ -143,7 +143,56 @@ Checkpoints and leases have only one possible server, so a broken path between e
   `CONCURRENT_TRANSACTIONS` for about 10 s. The lag from East to North, which has no budget, reached 15 s at p99. Two brokers for 45
   workers were probably overloaded, but they were not profiled.
 
+## Three two-core workers
+
+The load was `bixby` with replication factor 3, and each run had a cut, a worker kill, a broker kill and an outage of North.
+
+| | 8 brokers of 4 vCPUs, `6ff8d8b` | 40 brokers of 3 vCPUs, `1337191` |
+|---|---|---|
+| Cores of the busiest worker, undisturbed | 1.1-1.2 | 1.2-1.4 |
+| Outage, and recovery of the workers' copies | 90 s, 116 s | 150 s, about 45 s |
+| Checkpoint age, undisturbed | 5-6 s | 2-4 s |
+| After the worker kill | Over 20 s | 8.7 s |
+| After the broker kill | 38 s | 13-16 s; 20 s on a saturated load machine |
+| After North's return | 149 s | 16 s, then 26 s after the groups moved back |
+
+Wrong guess: that a few larger brokers would be a cheap model of 40. They were saturated, an append took hundreds of milliseconds,
+and after North's return producers waited for two minutes. That run still exposed what latency does to the workers:
+
+| Finding | Change |
+|---|---|
+| The position thread used 0.2 cores, yet checkpoints were old | [Fewer sequential writes per transaction](position-round-trips.md) |
+| One broker's failure caused 120 new fences: a new leader's high watermark lagged, or a stalled batch had been dropped | `c9a589c` and the commits before it |
+| With one worker down, collections took 36% of the others' CPU, in a heap that stayed at 900 MB | `4f51760` lets it grow |
+
+Not changed:
+
+- `NetworkClient` looks at every connection for timeouts in every poll. With 2,300 connections that is 9% of a worker's CPU, and 27%
+  of its commit thread. The method and its table are private, so the alternatives are reflection or several selectors per thread.
+- A killed broker is replaced after 12 s with Kafka's default session timeout. Producers and position transactions both wait that long.
+  A lower timeout would have shortened the fault instead of the response to it.
+
+## Ten times the load
+
+| Dimension | 8 workers, 10 brokers, `5db74c0` | 10 workers, 20 brokers, with the changes below |
+|---|---|---|
+| 200,000 groups: maximum checkpoint age | 20 s, with saturated brokers and workers | 6.1 s |
+| 30,000 partitions: the same while the groups first commit | 35 s, on JVMs that had just started | 5.4 s, on warm ones |
+
+A new position needs a metadata response that confirms its topic, and each new topic requested another. With 90,000 partitions per
+site, applying those responses took half of the position thread, and collecting their garbage nearly as much CPU as the whole thread.
+Kafka's `Metadata` rebuilds several maps of all partitions each time. `1337191` spaces the updates by their size. `b6450e7` keeps
+partitions in one array per topic and retains unchanged entries. By itself, it reduces the process's CPU time for parsing and
+applying one response of 90,000 partitions from 222, 223 and 263 ms to 53, 48 and 67 ms (alternating runs on two cores).
+A `Metadata` per topic was rejected on paper, because each would index all 40 brokers.
+
+The first of these runs also showed `NOT_ENOUGH_REPLICAS` with one replica: two appends of a transaction cancelled each other's
+verification. `b2fcd50` retries them.
+
 ## The test setup
 
 - Freshly started brokers on 2 vCPUs blocked writes for over 10 s at 1,500 records/s. A short warm-up load avoids that.
 - Three machines vanished during the 30-minute run: two brokers and one of six load shards. Sharding the checker saved the run.
+- A machine is saturated when its kernel reports about 77% of its vCPUs as busy, because the host's work for it counts against the same limit.
+- A load shard's CPU follows the number of brokers more than its share of the load. One of five shards was saturated at 40
+  brokers, and reported a recovery of 77 s that the workers had finished after 45 s.
