@@ -39,8 +39,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private static final long FLUSH_TIMEOUT_MS = 300;
     private static final long SHUTDOWN_TIMEOUT_MS = 2_000;
 
+    /** Checkpoints, leases and heartbeats wait for this thread, and the budget that it misses is lost. */
     private final EventLoopGroup eventLoopGroup = new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("link", true), Sockets.createIoHandlerFactory());
+            1, new DefaultThreadFactory("link", true, Thread.MAX_PRIORITY), Sockets.createIoHandlerFactory());
+
     private final EventLoopScheduler scheduler = new EventLoopScheduler(eventLoopGroup.next());
     private final ExecutorService blockingExecutor =
             Executors.newCachedThreadPool(new DefaultThreadFactory("link-blocking", true));
