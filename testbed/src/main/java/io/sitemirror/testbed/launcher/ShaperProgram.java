@@ -54,6 +54,10 @@ record ShaperProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
                 "--enable-native-access=ALL-UNNAMED"));
         if (options.jvmProfile() == JvmProfile.SMALL) {
             jvmOptions.addAll(JavaCommand.FAST_START_OPTIONS);
+        } else {
+            // A real link does not wait for a CPU. Netty gives its event loops the highest priority, which this applies
+            // where the process may lower its nice value.
+            jvmOptions.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:-PrintWarnings"));
         }
         return new JavaCommand(
                 jvmOptions,
