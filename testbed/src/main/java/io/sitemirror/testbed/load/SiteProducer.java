@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -31,6 +32,8 @@ final class SiteProducer implements ClientTask {
     private static final int OUTAGE_DETECTION_MS = 500;
 
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+
+    private record UnsentWrite(ProducerRecord<byte[], byte[]> record, Write write) {}
 
     private final class Write implements Callback {
         private final int partitionIndex;
@@ -133,9 +136,12 @@ final class SiteProducer implements ClientTask {
             int darkMs = nowMs - context.checker.getOutages().getBeginMs(OutageLog.Kind.SITE, site);
             if (!context.producersPaused && darkMs < OUTAGE_DETECTION_MS) {
                 context.scheduledRecords.add(dueCount);
-                for (long count = Math.min(dueCount, maxDueCount); count > 0; count--) {
-                    sendCommittedRecord();
-                }
+                // The producer scans all partitions again and again while sends continue, so they follow each other
+                // directly.
+                Stream.generate(() -> createWrite(false))
+                        .limit(Math.min(dueCount, maxDueCount))
+                        .toList()
+                        .forEach(this::sendCommittedRecord);
             }
             if (!uncommittedWrites.isEmpty() && nowMs - uncommittedWrites.get(0).sentMs >= TRANSACTION_MS) {
                 commitTransaction();
@@ -144,26 +150,24 @@ final class SiteProducer implements ClientTask {
         }
     }
 
-    private void sendCommittedRecord() {
+    private void sendCommittedRecord(UnsentWrite unsent) {
         if (transactional && uncommittedWrites.isEmpty()) {
             producer.beginTransaction();
         }
-        Write write = sendRecord(false);
+        producer.send(unsent.record(), unsent.write());
         if (transactional) {
-            uncommittedWrites.add(write);
+            uncommittedWrites.add(unsent.write());
         }
     }
 
-    private Write sendRecord(boolean aborted) {
+    private UnsentWrite createWrite(boolean aborted) {
         int keyRank = generator.drawKeyRank();
         int index = generator.selectPartitionIndex(keyRank);
         PartitionHistory partition = partitions.get(index);
         EventId id = new EventId(partition.getId(), aborted ? EventId.ABORTED : nextSequences[index]++);
         ProducerRecord<byte[], byte[]> record =
                 generator.createRecord(partition.getTopicPartition(site), id, keyRank, System.currentTimeMillis());
-        Write write = new Write(index, id.sequence(), RecordGenerator.getPayloadSize(record));
-        producer.send(record, write);
-        return write;
+        return new UnsentWrite(record, new Write(index, id.sequence(), RecordGenerator.getPayloadSize(record)));
     }
 
     private void commitTransaction() {
@@ -176,7 +180,8 @@ final class SiteProducer implements ClientTask {
         if (++transactionCount % COMMITS_PER_ABORT == 0) {
             producer.beginTransaction();
             for (int count = 0; count < ABORTED_RECORD_COUNT; count++) {
-                sendRecord(true);
+                UnsentWrite unsent = createWrite(true);
+                producer.send(unsent.record(), unsent.write());
             }
             producer.flush();
             producer.abortTransaction();
