@@ -37,6 +37,16 @@ The two appends of one transaction each need a verification, and a broker cancel
 simulation has no such rule for appends, and short tests never queued two. In a backlog, shards reloaded in a loop and the full-load demo
 reached an age of 108 s. The append is now retried with its sequence. The first retry also requested metadata, which took 18% of the thread.
 
+## Aborts during a mass move
+
+A group's first commit at a site aborts a transaction that is translating its position. That is rare, except in a backlog, where every
+group has clamped positions in most transactions. On separate machines, a failback into a backlog raised the age to 25 s without a log line. In
+`SlowReplicationTest`, ten arrivals per second starved all other groups of the shard for as long as they lasted: 22 s. After an abort, positions
+that only follow the copy now wait 1.5 s, and the age is 5 s.
+
+Rejected on paper: halving the transaction, because only fewer than ten groups would usually commit; and rewriting the local commit in the same
+transaction, because a successor would take it for a translation.
+
 ## Not built
 
 - **The first transaction as the fence** saves 5 R at a target. The shard could then not export before that transaction's marker, which

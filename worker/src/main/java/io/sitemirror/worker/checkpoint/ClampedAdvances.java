@@ -18,6 +18,7 @@ final class ClampedAdvances {
 
     private final Map<GroupState, Batch> batches = new LinkedHashMap<>();
     private final PositionQueue positionsToTranslate;
+    private long pauseEndNanos = Long.MIN_VALUE;
 
     ClampedAdvances(PositionQueue positionsToTranslate) {
         this.positionsToTranslate = positionsToTranslate;
@@ -36,9 +37,14 @@ final class ClampedAdvances {
         }
     }
 
+    /** Lets no group become due for the maximum delay. */
+    void pauseReleases(long nowNanos) {
+        pauseEndNanos = nowNanos + MAX_DELAY_NANOS;
+    }
+
     void releaseDueGroups(long nowNanos) {
         long delayNanos = Math.min(batches.size() * DELAY_PER_GROUP_NANOS, MAX_DELAY_NANOS);
-        while (!batches.isEmpty()) {
+        while (!batches.isEmpty() && nowNanos >= pauseEndNanos) {
             Map.Entry<GroupState, Batch> oldest = batches.entrySet().iterator().next();
             if (nowNanos - oldest.getValue().startNanos() < delayNanos) {
                 return;

@@ -320,6 +320,8 @@ final class PositionShard {
                 planner.confirmWrite(write);
                 onTranslated.accept(write.checkpoint());
             }
+        } else {
+            finished.getAcceptedWrites().forEach(planner::retryWrite);
         }
         inbox.mergeGenerations();
         importProgress.finishTransaction(finished.isCommitted() && !finished.isShortened());

@@ -158,6 +158,22 @@ final class TranslationPlanner {
                         write.position(), write.checkpoint().generation().kind());
     }
 
+    /**
+     * Queues a write of an aborted transaction again. Every group that arrives during a backlog has clamped positions and
+     * can cause the next abort, so the next transaction omits those that only follow the copy.
+     */
+    void retryWrite(Write write) {
+        if (write.position().translationState == TranslationState.CLAMPED
+                && write.local().kind() == LocalPosition.Kind.CLAMPED
+                && write.position().imported
+                && write.local().offset() >= write.position().committedOffset) {
+            state.clampedAdvances.addPosition(write.position(), clock.getNanoTime());
+            state.clampedAdvances.pauseReleases(clock.getNanoTime());
+        } else {
+            state.requestEvaluation(write.position());
+        }
+    }
+
     void rejectWrite(Write write, KafkaException error) {
         rejectedPositions.add(write.position());
         summary.reportRejection(write.position(), write.checkpoint().getSite(), error);

@@ -109,7 +109,7 @@ final class TranslationTransaction {
                     StateCodec.drainClampedChanges(state),
                     endTransaction);
         } else {
-            acceptedWrites.forEach(write -> state.requestEvaluation(write.position()));
+
             endTransaction.run();
         }
     }
