@@ -56,8 +56,18 @@ The pass is not reliable. All three later runs, with seed 2, violated P5; none l
 | `3dae025` | 59.2 s | 20.5 s | Other jobs left only 14 to 20 vCPUs in the backlog; local writes took 11 s, which violated P1 too. |
 | `47ecba3` | 30.0 s | 12.2 s | Above 10 s after the kill and after North's return. `coordinator_load_s` was 0.2 s, so the cold workers started all shards inside the measured time. |
 
-How long the exemption for the coordinators lasts varies between runs, and with it the workers' head start. Not tried: warming
-up a worker's position code while it waits for its brokers, and reading first the tails whose progress was not stored.
+How long the exemption for the coordinators lasts varies between runs, and with it the workers' head start. 
+
+Four more runs with seed 2 followed the changes to [takeovers](takeover-cost.md) and [transactions](position-round-trips.md). None lost, duplicated or skipped a record.
+
+| Commit | Recovery | Maximum age | Finding |
+|---|---|---|---|
+| `6ff8d8b` | 34.3 s | 13.0 s | Before those changes, with profilers: 145 reports after the kill |
+| `f564600` | 93.5 s | 108 s | [Concurrent appends](position-round-trips.md#a-regression) reloaded the shards in a loop; P1 failed too |
+| `1337191` | 43.5 s | 14.2 s | The demo's own JVM had full collections in the backlog. It now uses the benchmark's collector. |
+| `b6450e7` | 51.4 s | 19.2 s | Brokers and workers needed about 30% more CPU time for the undisturbed load than in the first run, and the host withheld up to 3 vCPUs |
+
+The load no longer fitted on that host, so the figures in [performance.md](../docs/performance.md#the-demo) are from another.
 
 ## Wrong guesses
 

@@ -77,8 +77,20 @@ together, so their gains are shares of that thread's profile or counts.
 Merging advances on arrival first starved groups at an overloaded broker: unsent requests were queued behind the next advances
 of groups that had been served. `PositionMirrorTest` caught that; they now go to the head of the queue.
 
+## What remains of the thread
+
+At the full load a changed position costs 9 to 11 µs on the position thread, and a commit request about 75 µs on the other, a third of it in
+system calls. The profile is flat: encoding the state takes 12-15%, planning 12%, translating 14%, the tail 10%, broker I/O 10%, and exporting and converting 6% each.
+Each of about nine steps reaches a position 100 ms or more after the last, when it has left the cache.
+
+An advance in a copy was translated twice, on arrival and when planned. Only an origin needs the first, for its lookup. Omitting it lowered
+message handling from 14.6% to 9.2% of the thread, but planning rose from 11.9% to 17.6%, because offset maps had meanwhile become lazy. No gain could be shown.
+[position-round-trips.md](position-round-trips.md) covers the case in which brokers, not this thread, are the limit.
+
 ## Not built
 
+- **A translator handle in each position, and a flat copy of a map's last range.** By the profile each saves at most 4% of the thread, under 1 µs per copied
+  record, and the second would repeat the translation logic.
 - **Several position threads per worker.** Each needs its own translator and its own link connections, and a two-core worker
   gains nothing. More workers have the same effect.
 - **Storing state less often.** A successor could replay local commits, but it would then hold older checkpoints than the
