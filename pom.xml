@@ -30,6 +30,8 @@
     <kafka.version>4.4.0</kafka.version>
     <jazzer.version>0.30.0</jazzer.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- Only Linux knows the huge page option. -->
+    <test.jvm.options>-XX:+UseParallelGC -Xmn128m -XX:MetaspaceSize=256m -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages -Xlog:pagesize=off</test.jvm.options>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -Xep:StringSplitter:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
   </properties>
 
@@ -205,7 +207,8 @@
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
-          <argLine>-XX:+UseParallelGC</argLine>
+          <!-- With the default inlining, compilation takes a third of the CPU time; see journal/testbed-start-up.md. -->
+          <argLine>${test.jvm.options} -XX:FreqInlineSize=80 -XX:InlineSmallCode=700 -XX:MaxInlineLevel=6</argLine>
           <includes>
             <!-- The default also matches Test*, and so the integration tests named Testbed*IT. -->
             <include>**/*Test.java</include>
@@ -223,7 +226,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <!-- Integration tests run most code only a few times, so the optimizing compiler costs more than it saves. -->
-          <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC -XX:MetaspaceSize=256m -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote</argLine>
+          <argLine>${test.jvm.options} -XX:TieredStopAtLevel=1 -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote</argLine>
         </configuration>
         <executions>
           <execution>
