@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Everything that determines a testbed. {@link Builder} documents the fields. */
 public record TestbedOptions(
@@ -44,6 +45,7 @@ public record TestbedOptions(
         if (workerIsolation && replicator.isMirrorMaker()) {
             throw new IllegalArgumentException("worker-isolation is not available with replicator " + replicator);
         }
+        singleBrokerSites = Objects.requireNonNullElse(singleBrokerSites, List.of());
         directory = directory.toAbsolutePath().normalize();
     }
 
