@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.load;
 
+import java.util.HashSet;
 import io.sitemirror.testbed.checker.EventId;
 import io.sitemirror.testbed.checker.GroupHistory;
 import io.sitemirror.testbed.checker.MoveStatistics;
@@ -75,6 +76,7 @@ final class StockConsumerGroup implements MovableGroup, ClientTask {
     private final class Session implements ConsumerRebalanceListener {
         private final int site;
         private final List<TopicPartition> partitions;
+        private final Set<TopicPartition> committedPartitions = new HashSet<>();
         private final int[] recordCounts;
         private final KafkaConsumer<byte[], byte[]> consumer;
         private @Nullable MoveStatistics unrecordedMove;
@@ -92,7 +94,7 @@ final class StockConsumerGroup implements MovableGroup, ClientTask {
                     site,
                     history.getGroupId(),
                     Map.of(
-                            ConsumerConfig.GROUP_ID_CONFIG,
+                            ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG, CommitRecorder.class.getName(), CommitRecorder.PARTITIONS_CONFIG, committedPartitions, ConsumerConfig.GROUP_ID_CONFIG,
                             history.getGroupId(),
                             ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG,
                             SESSION_TIMEOUT_MS,
@@ -165,12 +167,15 @@ final class StockConsumerGroup implements MovableGroup, ClientTask {
             context.scheduledCommits.increment();
             context.changedPositions.add(history.recordCommit(recordCounts));
             try {
+committedPartitions.clear();
                 consumer.commitSync(REQUEST_TIMEOUT);
             } catch (TimeoutException | CommitFailedException | RebalanceInProgressException e) {
                 return false;
             }
             context.savedCommits.increment();
-            history.recordAcknowledgement(site, recordCounts, context.clock.getTimeMs());
+            int[] committedCounts = new int[recordCounts.length];
+Arrays.setAll(committedCounts, index -> committedPartitions.contains(partitions.get(index)) ? recordCounts[index] : GroupHistory.ABSENT);
+history.recordAcknowledgement(site, committedCounts, context.clock.getTimeMs());
             return true;
         }
     }
