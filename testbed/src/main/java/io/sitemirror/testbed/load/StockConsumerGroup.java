@@ -1,12 +1,12 @@
 package io.sitemirror.testbed.load;
 
-import java.util.HashSet;
 import io.sitemirror.testbed.checker.EventId;
 import io.sitemirror.testbed.checker.GroupHistory;
 import io.sitemirror.testbed.checker.MoveStatistics;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -94,7 +94,11 @@ final class StockConsumerGroup implements MovableGroup, ClientTask {
                     site,
                     history.getGroupId(),
                     Map.of(
-                            ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG, CommitRecorder.class.getName(), CommitRecorder.PARTITIONS_CONFIG, committedPartitions, ConsumerConfig.GROUP_ID_CONFIG,
+                            ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG,
+                            CommitRecorder.class.getName(),
+                            CommitRecorder.PARTITIONS_CONFIG,
+                            committedPartitions,
+                            ConsumerConfig.GROUP_ID_CONFIG,
                             history.getGroupId(),
                             ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG,
                             SESSION_TIMEOUT_MS,
@@ -167,15 +171,19 @@ final class StockConsumerGroup implements MovableGroup, ClientTask {
             context.scheduledCommits.increment();
             context.changedPositions.add(history.recordCommit(recordCounts));
             try {
-committedPartitions.clear();
+                committedPartitions.clear();
                 consumer.commitSync(REQUEST_TIMEOUT);
             } catch (TimeoutException | CommitFailedException | RebalanceInProgressException e) {
                 return false;
             }
             context.savedCommits.increment();
             int[] committedCounts = new int[recordCounts.length];
-Arrays.setAll(committedCounts, index -> committedPartitions.contains(partitions.get(index)) ? recordCounts[index] : GroupHistory.ABSENT);
-history.recordAcknowledgement(site, committedCounts, context.clock.getTimeMs());
+            Arrays.setAll(
+                    committedCounts,
+                    index -> committedPartitions.contains(partitions.get(index))
+                            ? recordCounts[index]
+                            : GroupHistory.ABSENT);
+            history.recordAcknowledgement(site, committedCounts, context.clock.getTimeMs());
             return true;
         }
     }

@@ -95,6 +95,11 @@ public final class BrokerClient {
         }
     }
 
+    /** Returns whether the broker has answered any event loop of this worker during the last second. */
+    boolean isResponsive(int brokerId) {
+        return responsiveBrokers.isResponsive(brokerId, Time.SYSTEM.milliseconds());
+    }
+
     /** Returns the configured {@code request.timeout.ms}. */
     public int getRequestTimeoutMs() {
         return requestTimeoutMs;

@@ -89,6 +89,11 @@ public final class CoordinatorClient {
         findCoordinators();
     }
 
+    /** Makes the next request wait for a lookup if the cached coordinator of {@code key} may be frozen. */
+    public void removeSilentCoordinator(String key) {
+        coordinatorIds.computeIfPresent(key, (unused, brokerId) -> brokers.isResponsive(brokerId) ? brokerId : null);
+    }
+
     /** Returns the cached coordinator of {@code key}, or {@link BrokerClient#ANY_BROKER}. */
     public int getCoordinatorId(String key) {
         return coordinatorIds.getOrDefault(key, BrokerClient.ANY_BROKER);

@@ -28,10 +28,10 @@ final class ResponsiveBrokers {
 
     /** Returns {@code leastLoaded}, unless it has not answered recently and a usable one of {@code brokers} has. */
     Node selectBroker(Node leastLoaded, List<Node> brokers, Predicate<Node> usable, long nowMs) {
-        if (!isResponsive(leastLoaded, nowMs)) {
+        if (!isResponsive(leastLoaded.id(), nowMs)) {
             for (int count = 0; count < brokers.size(); count++) {
                 Node broker = brokers.get(Math.floorMod(firstIndex + count, brokers.size()));
-                if (isResponsive(broker, nowMs) && usable.test(broker)) {
+                if (isResponsive(broker.id(), nowMs) && usable.test(broker)) {
                     return broker;
                 }
             }
@@ -39,8 +39,8 @@ final class ResponsiveBrokers {
         return leastLoaded;
     }
 
-    private boolean isResponsive(Node broker, long nowMs) {
-        Long responseMs = responseTimesMs.get(broker.id());
+    boolean isResponsive(int brokerId, long nowMs) {
+        Long responseMs = responseTimesMs.get(brokerId);
         return responseMs != null && Math.abs(nowMs - responseMs) <= MAX_RESPONSE_AGE_MS;
     }
 }

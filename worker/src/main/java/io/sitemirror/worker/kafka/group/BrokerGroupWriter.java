@@ -98,6 +98,7 @@ public final class BrokerGroupWriter implements GroupWriter {
                 .setProducerEpoch(producer.epoch())
                 .setGroupId(group)
                 .setTopics(List.copyOf(topics.values()));
+        coordinators.removeSilentCoordinator(routingGroup);
         sendCommit(routingGroup, data, MAX_RETRY_COUNT, onResult, onFailure);
     }
 
