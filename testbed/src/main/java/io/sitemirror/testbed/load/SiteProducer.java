@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -32,8 +31,6 @@ final class SiteProducer implements ClientTask {
     private static final int OUTAGE_DETECTION_MS = 500;
 
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
-
-    private record UnsentWrite(ProducerRecord<byte[], byte[]> record, Write write) {}
 
     private final class Write implements Callback {
         private final int partitionIndex;
@@ -136,12 +133,9 @@ final class SiteProducer implements ClientTask {
             int darkMs = nowMs - context.checker.getOutages().getBeginMs(OutageLog.Kind.SITE, site);
             if (!context.producersPaused && darkMs < OUTAGE_DETECTION_MS) {
                 context.scheduledRecords.add(dueCount);
-                // The producer scans all partitions again and again while sends continue, so they follow each other
-                // directly.
-                Stream.generate(() -> createWrite(false))
-                        .limit(Math.min(dueCount, maxDueCount))
-                        .toList()
-                        .forEach(this::sendCommittedRecord);
+                for (long count = Math.min(dueCount, maxDueCount); count > 0; count--) {
+                    sendCommittedRecord();
+                }
             }
             if (!uncommittedWrites.isEmpty() && nowMs - uncommittedWrites.get(0).sentMs >= TRANSACTION_MS) {
                 commitTransaction();
@@ -150,24 +144,26 @@ final class SiteProducer implements ClientTask {
         }
     }
 
-    private void sendCommittedRecord(UnsentWrite unsent) {
+    private void sendCommittedRecord() {
         if (transactional && uncommittedWrites.isEmpty()) {
             producer.beginTransaction();
         }
-        producer.send(unsent.record(), unsent.write());
+        Write write = sendRecord(false);
         if (transactional) {
-            uncommittedWrites.add(unsent.write());
+            uncommittedWrites.add(write);
         }
     }
 
-    private UnsentWrite createWrite(boolean aborted) {
+    private Write sendRecord(boolean aborted) {
         int keyRank = generator.drawKeyRank();
         int index = generator.selectPartitionIndex(keyRank);
         PartitionHistory partition = partitions.get(index);
         EventId id = new EventId(partition.getId(), aborted ? EventId.ABORTED : nextSequences[index]++);
         ProducerRecord<byte[], byte[]> record =
                 generator.createRecord(partition.getTopicPartition(site), id, keyRank, System.currentTimeMillis());
-        return new UnsentWrite(record, new Write(index, id.sequence(), RecordGenerator.getPayloadSize(record)));
+        Write write = new Write(index, id.sequence(), RecordGenerator.getPayloadSize(record));
+        producer.send(record, write);
+        return write;
     }
 
     private void commitTransaction() {
@@ -180,8 +176,7 @@ final class SiteProducer implements ClientTask {
         if (++transactionCount % COMMITS_PER_ABORT == 0) {
             producer.beginTransaction();
             for (int count = 0; count < ABORTED_RECORD_COUNT; count++) {
-                UnsentWrite unsent = createWrite(true);
-                producer.send(unsent.record(), unsent.write());
+                sendRecord(true);
             }
             producer.flush();
             producer.abortTransaction();
