@@ -25,8 +25,8 @@ public final class Experiment {
     /** A copy is current if it lacks no record older than this. */
     static final int CURRENT_LAG_MS = 1_000;
 
-    /** Lag is sampled precisely once the total backlog is below this many seconds of one flow. */
-    private static final int PRECISE_LAG_BACKLOG_S = 60;
+    /** Lag is sampled precisely once the total backlog is below this many seconds of one flow. That is about 4 s before a recovery ends; the readers need up to 3 s to react. */
+private static final int PRECISE_LAG_BACKLOG_S = 120;
 
     private static final int POLL_INTERVAL_MS = 20;
     private static final int RECOVERY_PROGRESS_TIMEOUT_MS = 120_000;
