@@ -26,7 +26,7 @@ public final class Experiment {
     static final int CURRENT_LAG_MS = 1_000;
 
     /** Lag is sampled precisely once the total backlog is below this many seconds of one flow. That is about 4 s before a recovery ends; the readers need up to 3 s to react. */
-private static final int PRECISE_LAG_BACKLOG_S = 120;
+    private static final int PRECISE_LAG_BACKLOG_S = 120;
 
     private static final int POLL_INTERVAL_MS = 20;
     private static final int RECOVERY_PROGRESS_TIMEOUT_MS = 120_000;

@@ -8,7 +8,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts the payloads of one connection into frames, which share a zstd stream. */
+/** Cuts the payloads of one connection into frames, which share a zstd stream, and a second one for the variable parts of split frames. */
 public final class FrameEncoder implements AutoCloseable {
     private static final int HEADER_SIZE = 4;
 
@@ -29,7 +29,6 @@ public final class FrameEncoder implements AutoCloseable {
         }
         boolean newStream = mainEncoder.prepareStream(compression.getMainLevel(), size);
         flags |= newStream ? FeedProtocol.ENCODING_ZSTD_START : FeedProtocol.ENCODING_ZSTD_CONTINUE;
-
         ByteBuffer output = ZstdBuffers.getForThread().compressed().clear();
         ByteBuffer input = ZstdBuffers.getForThread().uncompressed().clear();
         if (compression.isSplit()) {

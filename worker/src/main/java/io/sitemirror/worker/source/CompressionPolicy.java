@@ -79,12 +79,13 @@ final class CompressionPolicy {
         }
     }
 
-    private final Tier limitedLink = new Tier(5, 1, 0.06);
-    private final Tier idleEncoder = new Tier(1, 4, 0.02);
+    private final Tier limitedLink =
+            new Tier(/* blockedTimeWeight= */ 5, /* encodingTimeWeight= */ 1, /* minGain= */ 0.06);
+    private final Tier idleEncoder =
+            new Tier(/* blockedTimeWeight= */ 1, /* encodingTimeWeight= */ 4, /* minGain= */ 0.02);
     private final List<Tier> tiers = List.of(limitedLink, idleEncoder);
     private final Object2LongOpenHashMap<String> rawAllowancesByTopic = new Object2LongOpenHashMap<>();
     private final Map<Compression, Double> sampleSizes = new EnumMap<>(Compression.class);
-
     private long sampleIntervalBytes;
     private long unsampledBytes;
 

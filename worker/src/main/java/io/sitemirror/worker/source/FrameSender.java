@@ -44,7 +44,6 @@ final class FrameSender {
     private final BacklogEstimator backlog = new BacklogEstimator();
     private @Nullable Cancellable sendTimer;
     private boolean heartbeatDue;
-
     private CompressionPolicy.Plan payloadPlan = compression.planPayload(Object2LongMaps.emptyMap());
     private long blockedNanos;
     private long nextLivePayloadNanos;

@@ -36,6 +36,7 @@ final class FetchContext {
     /** The broker prepares one response while the other is being received. */
     private static final int MIN_CATCH_UP_FETCHER_COUNT = 2;
 
+    /** The concurrent fetches that are divided among few brokers, because each then supplies much of a link. */
     private static final int TOTAL_CATCH_UP_FETCHER_COUNT = 18;
 
     record Leader(int brokerId, int epoch) {}
@@ -60,13 +61,11 @@ final class FetchContext {
     private final TopicMetadata metadata;
     private final EpochRegressionCheck regressionCheck;
     private final TailSchedule tailSchedule;
-
     private boolean restoreCheckPending;
 
     FetchContext(KafkaEventLoop eventLoop, Duration fetchInterval) {
         this.eventLoop = eventLoop;
         tailSchedule = new TailSchedule(fetchInterval);
-
         metadata = eventLoop.getBrokerClient().getMetadata();
         regressionCheck = new EpochRegressionCheck(eventLoop.getBrokerClient());
         metadata.setEpochDecreaseListener(this::checkForRestoredCluster);

@@ -27,6 +27,9 @@ final class FrameSender implements PacedFlow {
     private static final int MAX_QUEUE_LIMIT = 1 << 20;
     private static final double RECENT_NANOS = 100e6;
 
+    /** A queue of this much of the leased rate outlasts the encoding of a backlog's next payload on a busy machine. */
+    private static final int PACED_QUEUE_MS = 80;
+
     /** A sender that fills its queue and reports no backlog is assumed to continue for 1.6 s, so its share grows. */
     private static final int ASSUMED_BACKLOG_FACTOR = 16;
 
@@ -273,8 +276,7 @@ final class FrameSender implements PacedFlow {
             window.skipBytes(writtenBytes);
         } else {
             window.recordTransmission(writtenBytes, nowNanos);
-            // 80 ms at the leased rate outlast the encoding of a backlog's next payload on a busy machine.
-            queueLimit = Math.min(pacer.getRate() * 80 / 1000, queueLimit);
+            queueLimit = Math.min(pacer.getRate() * PACED_QUEUE_MS / 1000, queueLimit);
         }
         connection.onBytesWritten(
                 previousQueuedBytes - queuedBytes, Math.max(MIN_QUEUE_LIMIT, queueLimit), window.getInFlightBytes());
