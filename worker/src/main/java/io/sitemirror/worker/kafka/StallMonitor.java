@@ -82,6 +82,8 @@ final class StallMonitor {
             metadataVersion = metadata.updateVersion();
             metadataProgressMs = nowMs;
             metadataTimeoutMs = MIN_STALL_MS;
+        } else if (metadata.timeToAllowUpdate(nowMs) > 0) {
+            metadataProgressMs = nowMs;
         } else if (nowMs - metadataProgressMs > metadataTimeoutMs
                 && metadata.fetch().nodes().size() > 1) {
             for (Node broker : metadata.fetch().nodes()) {
