@@ -63,3 +63,19 @@ or 3 µs per record, at the same median lag. The brokers' CPU did not change, al
 
 The data path still takes about 35 µs per record: sink 11, source 10, link 5, offset syncs 4, collector and compiler 4. No method
 exceeds 6% of a thread except zstd; the largest are first accesses to a partition's state, presumably cache misses.
+
+## Many brokers
+
+With 40 brokers, a source sent up to 4,000 fetches per second, and each response became a frame per connection, which woke three
+more threads. Both bounds below follow from arithmetic; their CPU gain was **not measured separately**.
+
+| Change | Bound | Cost |
+|---|---|---|
+| The interval grows by 10 ms per 20 sessions, and all sessions fetch at multiples of it | 2,000 requests/s per worker | Up to 10 ms of lag at 40 brokers |
+| At least 6 ms between two live payloads | 167 frames/s per connection | Up to 6 ms of lag; none with one broker |
+
+Delaying payloads that had only events broke a priority test: the events of 40 new streams took all aged turns. Merging events into the
+next block's turn broke another, so such payloads now start no interval.
+
+At the full load on one broker per site, fetches take about 3.4 of the brokers' 11.4 vCPUs, including the checker's. The largest items
+are `pread`, `fstat`, `sendfile` and `writev` per partition with data, which an interval below the 200 ms between a partition's records cannot reduce.

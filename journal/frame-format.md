@@ -94,3 +94,16 @@ zstd alone bounds JSON at about 300 MB/s per core. For random records the larges
 | Suspend the strong level if it gains under 6% | Without it, sources used 1.1 instead of 2.4 vCPUs, and a recovery took 16.1 instead of 15.8 s (one run each; the JIT options also differed). |
 | Send incompressible payloads raw on a limited link | zstd's match finder was 26% of the source's thread in a drain of random records. |
 | Reuse a context for small zstd batches | Kafka's iterator costs 19 µs per one-record batch. The gain was not measured. |
+
+## Live payloads find a cold cache
+
+In steady state, zstd took about 4.2 µs per record against 1.8 in a loop. Overwriting 24 MB between two payloads reproduces that: the
+hash table and the history that it points to are then loaded by random misses. Medians for 25 KB payloads:
+
+| Hash log | ns/B, cold | Ratio, benchmark | Ratio, eight of nine public files | Ratio, gsoc-2018.json |
+|---|---|---|---|---|
+| 14 (level 1) | 10.7 | 3.899 | | 4.36 |
+| **13** | 8.5 | 3.895 | Up to 3.5% lower | 3.40 |
+| 12 (ff97ad3) | 6.9 | 3.850 | Up to 7.3% lower | 2.84 |
+
+I committed 12 after trying three of the files; the one with long repetitions showed its cost. A limited link still selects its mode by samples.

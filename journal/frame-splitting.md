@@ -57,3 +57,25 @@ over 9 ns/B, and the others together were no faster than the original.
 
 At a quarter of the load, where the link is the only limit, a 60 s outage takes 9.8-10.4 s instead of 13.3 s. At the full load
 it gained nothing until the changes in [sender-pipeline.md](sender-pipeline.md).
+
+## A level per part
+
+Bytes per 1,000 bytes of benchmark text, and zstd's nanoseconds per byte of text:
+
+| Part | Level 1 | Level 5, minimum match 7, search log 4 | Level 8 |
+|---|---|---|---|
+| Skeleton | 27.8, 0.5 | 19.7, 1.7 | 19.1, 4.4 |
+| The other three | 162.5, 0.5 | 163.3, 2.9 | 163.3, 2.6 |
+
+Only the skeleton gains, and zstd cannot change its level within a stream, so the other parts now have a second one. The ratio rises from 5.24
+to 5.47, and on the nine public files by 4 to 31% over level 1 splitting. A hash log of 14 instead of 16 lost 35% on one of them.
+
+| Encoder, each change on top of the previous | ns/B, three simultaneous runs on a busy machine |
+|---|---|
+| Before | 3.9, 4.8, 5.2 |
+| Try the template that followed the previous field's | 3.6, 3.7, 3.8 |
+| Copy whole runs of variables | 3.3, 4.2, 4.2: no measurable gain. Decoding took 1.3-1.9 instead of 1.7-2.3. |
+| Level 5 for the skeleton | 5.7, 6.3, 7.9 |
+
+Level 5 first replaced level 1 (a3f8160). That is wrong for a worker that barely fills its link, so it is now used only while the
+sender waits for the link four times as long as it encodes.

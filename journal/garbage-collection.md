@@ -38,3 +38,9 @@ full load; the first three shared a host that withheld 9 to 17 vCPUs.
 
 Positions also became smaller during this series. Encoding batches only when a connection is free (5d0733a) removed their second copy, but at
 first kept three objects per queued record instead; 4bb6f39 removed those. Neither was measured by itself.
+
+## Two cores
+
+A two-core worker that took over half of a killed one's shards paused for 28% of the time. With `GCTimeRatio=1` its heap stayed near 900 MB for 560 MB of
+live data, and six collector threads shared two cores. The ratio is now 6, and the thread count is the JVM's default except in the testbed.
+The gain was not measured by itself. At the full load on one machine, RSS after a backlog was 1.01 and 1.06 GB against 0.97, with other changes.
