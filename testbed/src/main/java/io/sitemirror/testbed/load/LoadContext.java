@@ -65,9 +65,13 @@ final class LoadContext {
         properties.put(CommonClientConfigs.RECONNECT_BACKOFF_MAX_MS_CONFIG, 500);
         properties.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, -1);
         properties.put(CommonClientConfigs.SEND_BUFFER_CONFIG, -1);
+        // Once a paused broker's accept queue is full, connection attempts hang instead of requests.
         options.getRequestTimeout()
-                .ifPresent(timeout ->
-                        properties.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, (int) timeout.toMillis()));
+                .ifPresent(timeout -> List.of(
+                                CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG,
+                                CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG,
+                                CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG)
+                        .forEach(key -> properties.put(key, (int) timeout.toMillis())));
         return properties;
     }
 
