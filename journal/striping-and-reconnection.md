@@ -41,3 +41,22 @@ its first fault (11.8 s for groups' first positions), on an overloaded machine.
 
 A pause of either worker delayed receipts, and the pacer charged those bytes again as if a queue had released them. Workers now
 measure their own pauses and report them in receipts. The gain is not measured by itself.
+
+## Handshakes at the end of an outage
+
+`DemoIT` failed P5 on two saturated cores: after the outage, the link carried almost nothing for 5 s or more. The first guess was a missing
+lease. The logs showed instead that the shaper, like any TCP proxy, had accepted six attempts per connection, and delivered all their
+first flights at once. While a link thread answered them with TLS code that was not yet compiled, its own attempts reported no progress, so
+each connection dialed again every 100 ms. In one run, the delayed heartbeats also caused two false evictions.
+
+`demo --outage=10s --step-interval=6s` on two cores of a loaded machine, with debug logs of the link. The rows ran in sequence, not
+alternately, and the machine's load varied. In the first row, two runs had huge pages and one a profiler.
+
+| Variant | Recovery, s | Runs with a checkpoint age above 10 s |
+|---|---|---|
+| Before | 15.3, 19.3, 17.6, 20.3, 14.0 | 1 |
+| An attempt waits five times the link thread's queueing delay | 12.2, 15.5, 16.2 | 0 |
+| **Also: an accepted attempt closes all others but the oldest** | 8.9, 8.6, 12.0 | 0 |
+
+Waiting 1.5 s instead of 0.5 s after an accepted attempt would also leave two in the proxy. It was not built, because a proxy's own
+connection attempt backs off, so the link could stay idle for a second longer.

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +30,13 @@ public final class ReconnectingConnection implements Connection {
     private static final Duration UNANSWERED_INTERVAL = Duration.ofMillis(100);
     private static final Duration FAILURE_INTERVAL = Duration.ofMillis(250);
     private static final Duration CONNECTED_INTERVAL = Duration.ofMillis(500);
+    private static final Duration MAX_BACKOFF = Duration.ofSeconds(1);
+    private static final int BACKOFF_FACTOR = 4;
     private static final int MAX_PENDING_ATTEMPTS = 8;
 
     private final List<Attempt> pendingAttempts = new ArrayList<>();
     private final Function<ConnectionHandler, Connection> dialer;
+    private final Transport transport;
     private final Scheduler scheduler;
     private final String site;
     private final ConnectionHandler handler;
@@ -55,6 +59,7 @@ public final class ReconnectingConnection implements Connection {
             Service service,
             ConnectionHandler handler) {
         this.dialer = attempt -> transport.connect(site, addresses.get(), service, scheduler, attempt);
+        this.transport = transport;
         this.scheduler = scheduler;
         this.site = site;
         this.handler = handler;
@@ -131,7 +136,25 @@ public final class ReconnectingConnection implements Connection {
     private void scheduleAttempt(Duration interval) {
         attemptTimer.cancel();
         Duration delay = interval.minusNanos(scheduler.getNanoTime() - lastAttemptNanos);
-        attemptTimer = scheduler.schedule(delay.isNegative() ? Duration.ZERO : delay, this::startAttempt);
+        attemptTimer = scheduler.schedule(delay.isNegative() ? Duration.ZERO : delay, this::waitForTransport);
+    }
+
+    /**
+     * Postpones the attempt in proportion to the queue of the transport's thread. A busy thread reports no progress, and
+     * further attempts would keep it busy.
+     */
+    private void waitForTransport() {
+        long startNanos = scheduler.getNanoTime();
+        AtomicBoolean cancelled = new AtomicBoolean();
+        attemptTimer = () -> cancelled.set(true);
+        transport.runAfterPendingEvents(scheduler, () -> {
+            if (!cancelled.get()) {
+                long backoffNanos = pendingAttempts.isEmpty()
+                        ? 0
+                        : Math.min(BACKOFF_FACTOR * (scheduler.getNanoTime() - startNanos), MAX_BACKOFF.toNanos());
+                attemptTimer = scheduler.schedule(Duration.ofNanos(backoffNanos), this::startAttempt);
+            }
+        });
     }
 
     private final class Attempt implements ConnectionHandler {
@@ -144,6 +167,9 @@ public final class ReconnectingConnection implements Connection {
         public void onHandshakeStage(HandshakeStage stage) {
             if (stage == HandshakeStage.CONNECTED || stage == HandshakeStage.WAITING_FOR_BUDGET) {
                 if (!exclusive) {
+                    if (stage == HandshakeStage.CONNECTED) {
+                        cancelIntermediateAttempts();
+                    }
                     scheduleAttempt(CONNECTED_INTERVAL.plusNanos(scheduler.getNanoTime() - lastAttemptNanos));
                 }
             } else if (stage == HandshakeStage.LINK_CONFIRMED || stage == HandshakeStage.ANSWERED) {
@@ -161,6 +187,15 @@ public final class ReconnectingConnection implements Connection {
             lastSessionAccepted = true;
             if (!started) {
                 startSession();
+            }
+        }
+
+        /** A proxy accepts attempts during an outage, and the server would answer all of them when it ends. */
+        private void cancelIntermediateAttempts() {
+            for (int index = pendingAttempts.size() - 1; index > 0; index--) {
+                if (!equals(pendingAttempts.get(index))) {
+                    pendingAttempts.remove(index).connection.close();
+                }
             }
         }
 

@@ -48,6 +48,11 @@ public final class StripedTransport implements Transport {
     }
 
     @Override
+    public void runAfterPendingEvents(Executor executor, Runnable task) {
+        transport.runAfterPendingEvents(executor, task);
+    }
+
+    @Override
     public Connection connect(
             String site, HostPort address, Service service, Executor executor, ConnectionHandler handler) {
         return new StripedClientConnection(
