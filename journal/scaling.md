@@ -55,6 +55,12 @@ connection carried 121 MB/s, and each broker also served the checker's two reads
 The series was meant to drain one backlog per step. The first step's live load already equalled the plateau, so the backlog never
 emptied, and the checker timed out with records outstanding. It had reported no gap, duplicate or reordering until then.
 
+A second design made the workers the bottleneck: one vCPU each, one origin, a backlog in proportion to their number, and no reads by
+the checker during the drain. Its first attempt left the replication factor at 3, and saturated 12 brokers of 2 vCPUs at 240,000
+records/s. With one replica, 16 workers reached [636,000](../docs/performance.md#workers-per-site), so the plateau was not in the design.
+The series ran from 16 workers down, which gave the single worker the warmest JVM. It was still the slowest per worker; the
+cause was not isolated.
+
 ## 60 workers per site: handshakes collapse
 
 Each site formed its group of 60, but with a 400 Mbit/s budget no topic crossed Harbor's link in 300 s (`6eadd11`). Workers
