@@ -118,6 +118,12 @@ class PositionSimulationTest {
         private void runArbitraryMoves() {
             moveUnderFaults();
             mesh.advanceSeconds(7);
+            // The next commit can start a conflict, so it must precede the resolution.
+            for (int retryCount = 0;
+                    retryCount < 10 && consumers.values().stream().anyMatch(SimulatedConsumer::isWaitingForPositions);
+                    retryCount++) {
+                mesh.simulation.advanceTime(Duration.ofMillis(20));
+            }
             commitProgress();
             consumers.values().forEach(SimulatedConsumer::resolveConflicts);
             runSteadyState();

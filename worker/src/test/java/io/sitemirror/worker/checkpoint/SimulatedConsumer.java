@@ -56,6 +56,11 @@ final class SimulatedConsumer {
                 .forEach(other -> other.leaveGroup(group));
     }
 
+    /** Returns whether an open translation transaction keeps the consumer from fetching its start positions. */
+    boolean isWaitingForPositions() {
+        return positions.isEmpty() && !site.coordinator.isStable(group);
+    }
+
     /** Processes between {@code minCount} and 20 more records of each partition, if available, and commits. */
     void consumeRecords(int minCount) {
         if (positions.isEmpty() && site.coordinator.isStable(group)) {
