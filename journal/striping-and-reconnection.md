@@ -60,3 +60,7 @@ alternately, and the machine's load varied. In the first row, two runs had huge 
 
 Waiting 1.5 s instead of 0.5 s after an accepted attempt would also leave two in the proxy. It was not built, because a proxy's own
 connection attempt backs off, so the link could stay idle for a second longer.
+
+The five delays are one pass through the queue and a back-off of four. Closing attempts has a cost, which was found by reading and not measured:
+a directory connection tries one worker after another, and the kernel of a paused worker accepts like a proxy. If the oldest attempt waits there, a
+healthy worker that needs more than 0.5 s for its first answer is not reached until that attempt times out, after 3 s.

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Attempts overlap, because one that began during an outage waits for TCP's exponential back-off. The first to open
  * becomes the session, so a server may accept connections that close without a message. The oldest attempt runs until
  * the transport's timeout, so that a slow handshake completes too. Attempts become rarer as one makes progress, so that their handshakes do not compete for a small reserve.
+ * An attempt whose TCP connection is accepted closes all others but the oldest.
  *
  * <p>If the peer accepted the previous session, the next one starts a round trip before the peer accepts it. A peer that
  * now refuses causes one short session.
