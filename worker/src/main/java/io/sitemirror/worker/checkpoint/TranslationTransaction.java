@@ -109,7 +109,6 @@ final class TranslationTransaction {
                     StateCodec.drainClampedChanges(state),
                     endTransaction);
         } else {
-
             endTransaction.run();
         }
     }

@@ -60,6 +60,7 @@ final class DivergenceResolver implements Cancellable {
     /** {@code copied} is the copy's last record up to the origin offset of {@code other}. */
     private void compareRecords(OriginPosition position, OtherLastRecord other, @Nullable RecordFingerprint copied) {
         boolean verified = other.fingerprint().equals(copied)
+                || queue.isFencedLastRecord(other.fingerprint())
                 || other.getOffset() < copy.recorder().getStreamStartOffset();
         if (verified || mayHaveBeenRemoved(other, copied)) {
             beforeResolution.run();

@@ -42,6 +42,9 @@ final class RecordQueue implements FeedListener {
     /** The last record before {@link #position}, if it is known. */
     private @Nullable RecordFingerprint lastCopiedRecord;
 
+    /** The copy's last record at the fence, in any leader epoch. */
+    private @Nullable RecordFingerprint fencedLastRecord;
+
     /** The position at which the entries end. */
     private @Nullable OriginPosition receivedPosition;
 
@@ -123,6 +126,11 @@ final class RecordQueue implements FeedListener {
                 record);
         unsubscribe();
         onEntry.run();
+    }
+
+    /** Returns whether the copy ended with {@code record} at the fence, even if it no longer has it. */
+    boolean isFencedLastRecord(RecordFingerprint record) {
+        return record.equals(fencedLastRecord);
     }
 
     /** Continues at the same position, which later subscriptions validate by {@code record}. The queue is empty. */
@@ -218,6 +226,7 @@ final class RecordQueue implements FeedListener {
         }
         clear();
         position = resumePosition;
+        fencedLastRecord = lastRecord;
         lastCopiedRecord = position == null ? null : RecordFingerprint.selectForPosition(position, lastRecord);
         return true;
     }

@@ -124,7 +124,7 @@ class RestoredOriginTest extends LinkedSinkScenario {
     @Test
     void reportsTheRangeIfTheOriginsLastRecordIsATombstoneThatTheCopyLacks() {
         copyInitialRecords("compact", 5);
-        origin.appendRecords(List.of(new LogRecord(0, recordCount++, ByteBuffer.allocate(1), null, new Header[0])));
+        appendTombstone();
         appendRecords(1);
         assertEachRecordIsCopiedOnce();
         compactLog(copy, 5, 6);
@@ -134,6 +134,25 @@ class RestoredOriginTest extends LinkedSinkScenario {
 
         assertThat(copy.getRecordHistory()).hasSize(6);
         assertProblem(PartitionProblems.ORIGIN_UNVERIFIED, "offsets 0 to 5");
+    }
+
+    @Test
+    void reportsNothingIfTheCopyHasExpiredItsLastRecordOfAnEarlierEpoch() {
+        copyInitialRecords("compact", 5);
+        appendTombstone();
+        origin.electLeader();
+        appendAbortedTransaction();
+        assertEachRecordIsCopiedOnce();
+
+        compactLog(copy, 5, 6);
+
+        runSink();
+        assertThat(copy.getRecordHistory()).hasSize(5);
+        assertThat(target.problems.getProblems()).isEmpty();
+    }
+
+    private void appendTombstone() {
+        origin.appendRecords(List.of(new LogRecord(0, recordCount++, ByteBuffer.allocate(1), null, new Header[0])));
     }
 
     private void copyInitialRecords(String cleanupPolicy, int count) {
