@@ -1,10 +1,56 @@
-# Review of the changes from `b55275c` to `3dae025`
+# Review of test changes
 
-A fault test that was wrong must be replaced by one as strict. A model that wrote none of these changes read the diffs and
-ran only `DivergenceSearchTest`. Everything else below is derived from the code. [test-changes.md](test-changes.md) covers
-earlier commits.
+A fault test that was wrong must be replaced by one as strict. For each range of commits, a model that wrote none of them read
+the diffs. [test-changes.md](test-changes.md) covers earlier commits.
 
-## Changes that are not as strict
+## After `6ff8d8b`
+
+No test was run for this review; the verdicts are derived from the code and from Kafka's source. No bound of a promise, seed or
+fault schedule changed.
+
+### Changes that are not as strict
+
+| Change | What can now pass | State |
+|---|---|---|
+| `276d83e`: the clients of `chaos` end a connection attempt after 3 s | A write that waits up to Kafka's default of 10 to 30 s for a connection to a paused broker. The change followed a P1 violation of 11.5 s. | Accepted: the wait is in the stock producer, whose request timeout was already 3 s for the same reason. The review did not establish whether the workers' connections helped to fill that broker's accept queue. |
+| `7d4592e`: `LostTailIT` has one broker at East and at Harbor | A defect that needs several brokers at a site without faults. | All faults are at North, which is unchanged, as are the assertions. |
+| `7d4592e`: no bytecode verification in integration tests, and no optimizing compiler for the release's workers | A class that would raise `VerifyError`, if only those JVMs load it. | Unit tests and the release's workers still verify their classes. |
+
+### Changes that keep their limits
+
+| Change | Verdict |
+|---|---|
+| `e149496`: only committed partitions of a stock consumer are acknowledged | As strict. `SubscriptionState.allConsumed` omits partitions without a valid position, so the old checker demanded translations of commits that did not exist. |
+| `123e037`: the lost range in `LostTailIT` | As strict: both ends are still compared exactly. |
+| `fabc386`: precise lag earlier; `b2330f9`: the shaper's priority | The end of a recovery is defined as before and remains an upper bound. Both remove delay of the testbed, the first up to 1.8 s, so gains across them are not the replicator's alone. |
+| `6c85d4f`: the observer's own thread; `b70b4bc`: the demo's collector | Ages remain upper bounds. Gains across them are not the replicator's alone either. |
+| `4f51760`: only the testbed limits a worker to six collector threads | Benchmarks keep their setting, which is no longer the shipped one. |
+| `ec33ae0`: a tick's records are generated before they are sent | Undone by `f8231cf`. |
+| `396b0ed`: `StallMonitorTest` | Stricter: two delays are shorter. |
+| `627297a`: `CompressionPolicyTest` | One test first spends encoding time and keeps its expected values; a new one covers the idle encoder. |
+| `e82ecad`: stored tails in `SinkSimulation` | A separate random generator leaves the faults' generator alone. A third of the seeds store no tail, so the backward search runs in fewer takeovers than before, and the new path in the others. |
+| `14a165a`: `InMemoryOrigin` ignores an unknown fingerprint | It ignored the null that this value replaces. `RestoredOriginTest` and `RestoreSimulationTest` use the real origin. |
+| `5db74c0`: replication delay in the simulated cluster | Zero except in the new test. The model's `hasIdleConnection` is not the real pool, and it has no coordinator routing. |
+| `e3f6d6c`, `f3ced1b`, `d5e4d36` | Added assertions, report fields and JVM options. |
+
+### Product findings
+
+Reading found no lost, duplicated or corrupted record, skipped position or budget overrun. It covered the stored tail, direct
+produce buffers, compression on other threads, early epoch confirmation, lazy offset syncs, the second zstd stream, template
+prediction, the partition table and the overlapped position transaction.
+
+| Finding | State |
+|---|---|
+| The back-off of a large metadata update counted towards the 1 s after which `StallMonitor` closes its connection. | Fixed in `9f45426` |
+| After an abort, `ImportProgress` advances before the deferred clamped positions are written, so the reported age is too low for them by 1.5 s or more. A rewind still clears the unclamped value at once. | Open; it can cost only repeats |
+| The link thread can parse a Protobuf message while `LibraryPreloader` initializes that library. | Open; no cycle of class initializers is known |
+| A worker that cannot reach its brokers keeps another site's directory connection for 3 s, instead of refusing it (`9e0281b`). | Open; a delay only |
+
+## From `b55275c` to `3dae025`
+
+Only `DivergenceSearchTest` was run. Everything else below is derived from the code.
+
+### Changes that are not as strict
 
 | Change | What can now pass | State |
 |---|---|---|
@@ -16,7 +62,7 @@ earlier commits.
 | `fdb6514`: `ChaosIT` below 8 cores | A defect that needs replicas, a leader or coordinator change, `pause-coordinator` or `empty-disk`. The rate falls from 30 to 10, partitions from 6 to 3 and groups from 30 to 12. | Unchanged with 8 or more cores. The default build is stricter, because the test was opt-in. No test option selects the full variant on fewer cores, as `-Dchaos` did. |
 | `a5a2219`, `4efb1d1`: CPU priorities in `chaos` | A defect caused by the checkpoint thread's higher priority in a privileged worker, such as starvation of the data lane: `-XX:ThreadPriorityPolicy=0` overrides the shipped value of 1. | Limits, seeds and schedule are unchanged. A higher priority for the shaper and checker removes only testbed delay. `4efb1d1` removes the workers' priority over the brokers that `a5a2219` gave them. |
 
-## Changes that keep their limits
+### Changes that keep their limits
 
 | Change | Verdict |
 |---|---|
@@ -36,7 +82,7 @@ earlier commits.
 Other edits adapt fixtures to new signatures. The simulations run compression and offset commits on the caller's
 scheduler, so they cannot find a race between those threads.
 
-## Product findings
+### Product findings
 
 | Finding | Evidence | State |
 |---|---|---|
@@ -55,4 +101,4 @@ overlapped those of the sink's reads, which the full-load demo found as a checkp
 
 The worker's imports follow the package table in docs/architecture.md, although `ArchitectureTest` checks only for cycles
 and non-public Kafka classes. It does not cover the testbed, whose `load` package uses such classes in three files.
-`checkpoint` is one package of 50 files.
+The largest packages are `offsetsync` with 38 files, and `checkpoint` and `topic` with 32 each.
