@@ -62,3 +62,25 @@ direction now uses the strict rule again, and the code satisfied it.
 
 One of 15,000 seeds found a duplicate: a worker fenced a partition again before its own final snapshot was stored, and
 compaction had removed the last record. The recorder now keeps that snapshot for the next fence.
+
+## Cost per progress entry
+
+Every worker reads the progress of all copies, so this cost does not fall with more workers. `5158115` packs an entry into integers
+instead of a message in a map, applies an entry that only extends the last range when the map is next read, and lets snapshots share a request.
+
+A throwaway driver ran the writer, codec and index for 60,000 copies, 63% of which changed per interval, and compared the final maps.
+Three alternating runs on an overloaded machine:
+
+| | Before | After |
+|---|---|---|
+| Bytes per entry | 66 | 41 |
+| Reading, µs per entry, at every worker | 2.33, 2.17, 1.90 | 1.23, 1.14, 1.06 |
+| Writing, µs per entry, at one worker | 1.72, 1.61, 1.28 | 1.81, 1.66, 1.49 |
+
+Wrong guess: reading was expected to take 0.3 µs, and writing to gain too. Cache misses probably dominate both. Entries are now grouped by
+topic before they are created, which was not measured. In one pair of `bench steady --single-origin --groups 0 --workers 1` runs, with
+other changes between them, the offset sync threads took 0.047 instead of 0.072 vCPU.
+
+All progress is in one partition. By arithmetic, 60,000 copies at 5 records/s and 16 workers would make its broker send over 100 MB/s.
+The interval therefore grows so that a site writes at most 75,000 entries per second, up to 1 s. That adds up to 0.6 s to the age of
+positions near a copy's end at 60,000 copies, and nothing below 15,000.

@@ -65,3 +65,49 @@ The sink's thread was less than a quarter busy in these runs: 1.3 µs per record
 
 The 12 connections at first overlapped the indexes of the sink's lookups and fetches. No recovery benchmark showed that; a takeover in the
 full demo did, by violating P5. `ConnectionRange` now assigns the indexes.
+
+## Many brokers
+
+A round costs one request per broker. With 40 brokers and 10,000 records/s per worker, rounds of 2 ms carry about 1.3 records per
+request, by arithmetic. `b13242e` lengthens the interval to 0.5 ms per broker of the previous round: at most 2,000 requests per
+second, for up to 20 ms of lag. Large batches no longer start a round for the small ones. Each poll of Kafka's client visits all
+connections, so a loop with eight or more requests in flight wakes once per millisecond. Neither gain was measured by itself.
+
+## Cost per byte
+
+In an incompressible drain the sink's thread took 2.0 µs per 1 KB record, of 9.5 for both ends. 350 MB/s per core allows 2.9.
+Socket calls and AES at both ends alone took about 1.2, and the JIT compiler 2.2.
+
+| Step | Share of the sink's thread |
+|---|---|
+| Encoding the batch | 25% |
+| `writev` | 17% |
+| Parsing the payload, and its copy into blocks | 10% |
+| Selecting and acknowledging records, which decoded each one again | 8% |
+| Copying frames into the payload | 7% |
+| Copying batches into the request | 7% |
+
+`8e82f08` encodes large batches into the direct buffer that is sent, and selects and acknowledges by the block's index. Alternating runs of
+`bench drain --payload random --single-origin --partitions 300 --workers 1` on 7 busy vCPUs, while the host was slower than above:
+
+| | Before | After |
+|---|---|---|
+| Sink µs per record | 2.76, 2.73, 2.75 | 2.94 (beside a build), 2.41, 2.60 |
+| MB/s per worker core | 72, 68, 69 | 64 (beside a build), 71, 76 |
+
+Two more changes follow from profiles, and were not measured afterwards:
+
+| Change | Evidence |
+|---|---|
+| Large batches are compressed on up to four other threads (`ff56009`) | gzip was 74% of the sink's thread |
+| One leader epoch query also covers the queued batches (`520a0d4`) | After an outage, about three quarters of the bytes waited for a query of their own. Senders waited 33-49% of the time for the credit of a sink that was 44% busy. |
+
+## Cost per record
+
+At the steady full load the sink takes 11 to 13 µs per record, and its profile is flat: no method has more than 6%. Not built:
+
+| Idea | Estimate from the profile |
+|---|---|
+| Flatten or prefetch the roughly 25 objects of a partition, which are cold at 5 records/s | At most 2 µs of about 55 for the whole worker |
+| Pool the blocks' arrays | 0.3 µs per record in a drain, for up to 80 MB more old generation |
+| Divide a round among four connections | 1 to 2 ms of lag with one broker, for more requests |
