@@ -189,7 +189,7 @@ final class PartitionProblems {
         } else if (cause instanceof KafkaStorageException) {
             return "Free or replace the disk of the partition's leader.";
         } else if (cause instanceof ConcurrentTransactionsException) {
-            return "Restore min.insync.replicas of the partitions that `kafka-transactions.sh describe` lists for this transactional ID.";
+            return "Restore min.insync.replicas of the partitions that `kafka-transactions.sh describe` lists for this transactional ID. If they are healthy and its state stays PrepareCommit, restart the broker that is its coordinator.";
         } else if (cause instanceof RetriableException) {
             return "Restore the brokers that host the partition and its transaction coordinator.";
         }
