@@ -113,15 +113,88 @@ loads then took up to 2.4 s. The machines differ by up to a factor of two, so th
 `ChaosIT` passed in 123 s on 32 shared cores, 185 s on 8 and 200 s on 2. With nine brokers on 2 cores, the start alone took 57 to 86 s,
 and checkpoints were 20 s old without a fault; both such runs were stopped.
 
+## Third set of failures in the product
+
+These runs had 12 vCPUs of a busy 32-vCPU machine, whose speed varied between runs. Temporary log lines showed each shard load,
+transaction, connection and lease, and each second's use of the reserve by service. A cost is from one trace. Unless a row says so, its
+gain was not measured by itself.
+
+| Failure and cost | Cause | Fix |
+|---|---|---|
+| Shards reloaded in a loop; ages of 27 s | A transaction's two appends had just been made concurrent. A broker fails the pending verification of a transactional ID when another arrives, and reports `NOT_ENOUGH_REPLICAS`. | The append is repeated with its sequence. Single-broker benchmarks had the failure too, but no simulation did. |
+| Three starting workers joined only when a fenced broker resumed, 5.8 s after the failover | The admin client's `OffsetFetch`, sent only to make a new cluster create `__consumer_offsets`, kept waiting for the old coordinator | It is sent only if that topic is missing |
+| A transaction that had waited for a failover lost another 1.4 s and reloaded | Its offsets went to the cached, frozen coordinator | A coordinator that has been silent for 1 s is looked up again |
+| Each leader election cost a reload, and several in a row a back-off of 1.6 s | The commit thread's cached coordinator; a back-off that doubled at each failure | A lookup overlaps `AddOffsetsToTxn`; the back-off doubles at every third failure |
+| Idle event loops sent lookups to a frozen broker; 2.7 s | An idle connection is the "least loaded" one | `ResponsiveBrokers` prefers a broker that answered any of the worker's loops in the last second |
+| A storm moved one shard four times in 5 s, twice to a worker that had just started | Capacities applied only while some worker had completed its warm-up | They apply while any worker has a higher one |
+| A stopping worker kept its shards for 1.7 s | Probably a `LeaveGroup` that a former coordinator rejected | It is repeated |
+| Dials to one paused worker took up to 12 of the 18 kB/s of a reserve | Each connection sent a ClientHello of 1.4 kB every 500 ms | No second attempt while other connections show that the link is up |
+| Workers that waited for their brokers spent most of their reserve on refused directory handshakes | The service started only with the membership | It accepts at once. The price: such a worker holds a remote worker's directory connection for 3 s. |
+| By reading: three failures waited for the 6 s session timeout | A worker that failed again within 3 s of its return, one that only new workers observed, and a member that was in no assignment yet | `FailureDetector` and `MemberLookup` evict them |
+| A pause cost 2.2–2.4 s, an isolation 2.8 s | The timeouts | [Shorter ones](membership-and-eviction.md#shorter-timeouts): medians of 1.5 s and 1.9 s |
+
+**Reserves.** The overrun of 104.1% was never reproduced, but the code allowed it. A worker that was cut off from its brokers adopted the
+assignment that excluded it, so three workers each took half of the reserves, which used the whole margin. A paused worker kept the share of a smaller
+group. An evicted worker now has a starting worker's reserve, and no divisor is below the site's seed count. If the seeds list all N workers, each has at most
+1/N whatever it believes. The busiest second of the seven runs since then that reached their final check is in the results below.
+
+**Start.** Without class-data sharing, the main thread used 1.25 s of CPU: TLS 0.53 s (0.11 s of it PBKDF2 for Netty's key store in
+memory), picocli 0.24 s, the configuration 0.15 s. It also waited 0.21 s for Kafka's protocol classes, and C1 used 1.0 s. The libraries
+now load concurrently, TLS starts beside the Kafka clients and the catalog, and the key store has one iteration. The median from the JVM's start to
+the group join fell from 3.0 s to 1.7 s, in one saturated run each, of which the second also had brokers at a lower priority.
+
+`StallMonitor`, `BootstrapProbe` and the short request timeout were not merged. The last two serve stock clients, which cannot use
+the first; removing them means reading the catalog through the event loop.
+
+### Tried without a gain
+
+| Change | Result |
+|---|---|
+| C2 for the brokers, which used 7.2 of 12 vCPUs at the default load | 8.1, of which 2.4 compiled; brokers restart too often to repay that |
+| Followers wait 15 ms per fetch | 6.2; still saturated |
+| Brokers at nice 15 | The main thread's 1.25 s of CPU still took 2.9 s |
+| An evicted worker takes no shards for 2.5 s after its return | One more rebalance per eviction, which two membership tests forbid. Dropped without a run. |
+| Checkpoint connections to all owners in advance | They used a starting worker's reserve of 7.8 kB/s before its directory connections had opened |
+
+## Two more failures in the test
+
+| Failure | Cause | Change |
+|---|---|---|
+| Two positions of a stock consumer were 10.7 s old at both targets | `commitSync()` omits partitions that await validation after a leader change, and the checker counted them as committed. In a later run, 4 of 251 commits omitted partitions. | `e149496`: an interceptor reports the committed partitions |
+| A write took 11.5 s after a paused controller had been fenced, while the brokers were idle (seed 7) | Probably the producer's connection attempt to the paused leader, whose accept queue was full: it refreshes its metadata only after that timeout of 8 to 12 s. The machine had counted accept queue overflows; whether workers or the load filled that queue is unknown. | `276d83e`: the clients' 3 s timeout also applies to connection attempts. This changes the load's timing after a failure. |
+
+Another model reviewed and accepted both. Wrong guess about the first: that a checkpoint in a new leader epoch waited for the feed.
+
+## Results
+
+Oldest checkpoint per run, default schedule. The last five runs were chosen beforehand, and had the whole machine, two at a time except for the last.
+
+| Seed | Code | Load | Faults | Oldest checkpoint | Busiest second | Other |
+|---|---|---|---|---|---|---|
+| 1 | Reserves, evictions, `ResponsiveBrokers` | Default | 36, stopped | 11.9 s | | Saturated |
+| 2 | With the concurrent appends | Default | 36, stopped | 27.1 s | | Saturated |
+| 1 | Most fixes | Light | 116, stopped | 9.7 s | | |
+| 5 | With the start beside a frozen broker; only broker pauses and worker faults | Light | 125 | 10.7 s | 73.2% | The checker's error above |
+| 4 | The same | Default | 22, stopped | 22.5 s | | Saturated; not traced |
+| 6 | The same | Light | 12, stopped | 9.1 s | | |
+| 7 | `0c22f82` | Light | 125 | 9.3 s | 71.6% | The write of 11.5 s |
+| 11 | `276d83e` | Light | 125 | 10.6 s | 81.3% | |
+| 12 | `276d83e` | Light | 125 | 8.1 s | 73.4% | Passed |
+| 13 | `276d83e` | Light | 125 | 8.2 s | 72.0% | Passed |
+| 14 | `276d83e` | Light | 60, aborted | 5.5 s | 76.8% | One copy stayed blocked |
+| 15 | `7a302cb` | Default | 110 | 11.5 s | 73.1% | Its fault count was set by the remaining time |
+
+`bench takeover` at `7a302cb` and scale 0.25, once, on the whole machine: stalls of 0.7 s (SIGKILL), 2.0 s (SIGSTOP) and 0.4 s (rolling restart).
+At scale 0.1 on the 12 vCPUs of the busy machine, at a load average above 150, they were 4.0, 7.1 and 4.5 s, and P5 failed.
+
 ## Open
 
-- **P5.** A position needs both sites' shards for 1 to 2 s at once. A pause takes a shard away for 2.5 s and the loss of all workers
-  for 4 to 8 s on these machines, so a few such faults in a row exceed 10 s. The checker has no exception for them, because the design has none.
-- **Stale metadata of an idle event loop.** Once, coordinator lookups went to a frozen broker 5 to 7 s after its fencing, which cost 2.7 s.
-  The probable cause is the metadata age of 30 s.
-- **P6.** The logs of the run with 104.1% were not kept. Two repetitions reached 85.7% and 97.5%, both with a checkpoint age of 11.9 s.
-  A candidate: reserves are divided by the assigned workers, so starting,
-  leaving and evicted workers add to their sum. At 4 Mbit/s the reserves are now a quarter of the budget, so enlarging them may have caused this.
-  The margin, 7.5 kB/s at that budget, is now at least half of the reserves, 62 kB/s. The runs were not repeated.
-- **P1.** A transaction of the load completed 12.1 s after a paused controller had been fenced, and before it resumed. No worker is in that
-  path; requests between brokers that wait for the frozen one are a guess. The earlier 10.2 s also had a transactional load.
+- **A dropped marker (seed 14).** A Kafka 3.9.1 broker with a full tmpfs threw `InternalError` for a faulted memory mapping while it wrote a fence's
+  marker, and answered `UNKNOWN_SERVER_ERROR`. The coordinator's completion handler throws on that code, also in 4.4, and never retries. `InitProducerId` then
+  returned `CONCURRENT_TRANSACTIONS` until the run ended. A coordinator that loads a prepared transaction sends its markers again, so a restart should end it; that was not
+  run. Another transactional ID would get another producer ID, whose markers do not fence the old one, so that fallback needs a new argument for P2.
+- **A marker in flight to a frozen broker (seed 5).** The coordinator sent it again only when the broker resumed, 6.6 s after the failover. By its source it waits for the
+  brokers' `request.timeout.ms`. This was traced once in about 30 broker pauses. It may also explain the earlier transaction of 12.1 s. The testbed keeps Kafka's default.
+- **P5 (seeds 11 and 15).** In the second, failovers at both sites preceded a kill, an isolation and the loss of Harbor's workers. In the first, after Harbor's controller failover, its budget leader was paused twice in 9 s, during a backlog and a storm at East. Neither run had a trace. In
+  others, checkpoint connections took up to 2.3 s after a loss of leases, because every worker's handshakes share reserves of 21 to 42 kB/s. Candidates: TLS
+  session resumption, keeping a connection that already reaches a restarted worker, and keeping received checkpoints across a reload.

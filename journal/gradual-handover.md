@@ -16,8 +16,8 @@ Only the last was built.
 | The leader moves a few shards per interval | The leader does not know whether the worker keeps up, and its successor would lose the schedule |
 | **The worker announces a growing capacity** | Up to six more rebalances per start |
 
-The assignment stays a pure function of the members' metadata. A capacity limits a worker only while another has completed its
-warm-up: after a restart of all workers, the first one would otherwise carry the whole site. A worker starts a rebalance only if it
+The assignment stays a pure function of the members' metadata. A capacity limits a worker only while another has a higher one (at first: has completed its
+warm-up, which [repeated restarts](fault-tests.md#third-set-of-failures-in-the-product) defeated): after a restart of all workers, the first one would otherwise carry the whole site. A worker starts a rebalance only if it
 would gain a shard. Sinks also dial the workers of a small site in advance, which takes three round trips out of a handover.
 
 ## Measurements

@@ -85,3 +85,13 @@ as a regression, which takes 2 s.
 | Accept a confirmed generation above the last confirmed one at once | Chosen |
 
 The first guess was one of four commits since the last full pass. The defect was older; they only changed which seeds reach it.
+
+## Shorter timeouts
+
+The tables above had a silence timeout of 10 ticks and an isolation timeout of 8. Pauses at two sites add up in the checkpoint age, so
+they are now 7 and 4. An isolation counts only once the observer has reached the coordinator for 8 ticks, because workers find a new
+coordinator at different times. On real processes, the new assignment follows a SIGSTOP after 1.31–1.78 s (49 faults) and an isolation
+after 1.61–2.13 s (23).
+
+The cost would be false evictions. Workers log heartbeat gaps of 1 s or more; three demos at the full load, on saturated cores, logged none.
+[fault-tests.md](fault-tests.md#third-set-of-failures-in-the-product) has three cases that used to wait for the session timeout.

@@ -89,3 +89,4 @@ No limit, seed or schedule changed. Another model read the first four and found 
 | `0a0181a` | A worker that exits by itself fails the run | Stricter. Two of four crashes had gone unnoticed. |
 
 The long runs in [fault-tests.md](fault-tests.md) used a lighter load than the default, through options.
+Two later changes, `e149496` and `276d83e`, are described [there](fault-tests.md#two-more-failures-in-the-test).
