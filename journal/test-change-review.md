@@ -13,6 +13,7 @@ fault schedule changed.
 | Change | What can now pass | State |
 |---|---|---|
 | `276d83e`: the clients of `chaos` end a connection attempt after 3 s | A write that waits up to Kafka's default of 10 to 30 s for a connection to a paused broker. The change followed a P1 violation of 11.5 s. | Accepted: the wait is in the stock producer, whose request timeout was already 3 s for the same reason. The review did not establish whether the workers' connections helped to fill that broker's accept queue. |
+| `4891cce`: `PositionSimulationTest` waits up to 200 ms more for a moved consumer's first offset fetch | A translation that needs 200 ms more after arbitrary moves, and only while a transaction is open then. The change followed a failure of seed 46548. | Accepted: a real consumer retries that fetch, and the episode is meant to commit before it resolves conflicts. No assertion changed. The false conflict that the seed reached is now a limit in docs/positions.md. |
 | `7d4592e`: `LostTailIT` has one broker at East and at Harbor | A defect that needs several brokers at a site without faults. | All faults are at North, which is unchanged, as are the assertions. |
 | `7d4592e`: no bytecode verification in integration tests, and no optimizing compiler for the release's workers | A class that would raise `VerifyError`, if only those JVMs load it. | Unit tests and the release's workers still verify their classes. |
 
@@ -31,7 +32,7 @@ fault schedule changed.
 | `e82ecad`: stored tails in `SinkSimulation` | A separate random generator leaves the faults' generator alone. A third of the seeds store no tail, so the backward search runs in fewer takeovers than before, and the new path in the others. |
 | `14a165a`: `InMemoryOrigin` ignores an unknown fingerprint | It ignored the null that this value replaces. `RestoredOriginTest` and `RestoreSimulationTest` use the real origin. |
 | `5db74c0`: replication delay in the simulated cluster | Zero except in the new test. The model's `hasIdleConnection` is not the real pool, and it has no coordinator routing. |
-| `e3f6d6c`, `f3ced1b`, `d5e4d36` | Added assertions, report fields and JVM options. |
+| `e3f6d6c`, `735c8ca`, `f3ced1b`, `d5e4d36` | Added assertions, report fields and JVM options. |
 
 ### Product findings
 
