@@ -30,7 +30,7 @@ final class FrameDecoder implements AutoCloseable {
         boolean newStream = zstdEncoding == FeedProtocol.ENCODING_ZSTD_START;
         boolean compressed = newStream || zstdEncoding == FeedProtocol.ENCODING_ZSTD_CONTINUE;
         if (encoding == FeedProtocol.ENCODING_RAW) {
-            checkDecodedSize(frame.readableBytes(), size);
+            ZstdDecoder.checkDecodedSize(frame.readableBytes(), size);
             payload.writeBytes(frame);
         } else if (compressed && encoding == zstdEncoding) {
             payload.writeBytes(mainDecoder.decompressBytes(frame, size, newStream));
@@ -87,11 +87,5 @@ final class FrameDecoder implements AutoCloseable {
                     + " bytes, but they have " + Arrays.toString(partSizes));
         }
         payload.writeBytes(split.getText(), 0, size);
-    }
-
-    static void checkDecodedSize(int size, int expectedSize) throws ProtocolException {
-        if (size != expectedSize) {
-            throw new ProtocolException("A frame decodes to " + size + " bytes, expected " + expectedSize);
-        }
     }
 }

@@ -38,7 +38,7 @@ final class ZstdDecoder implements AutoCloseable {
         } catch (ZstdException e) {
             throw new IOException("A frame has invalid zstd data: " + e.getMessage(), e);
         }
-        FrameDecoder.checkDecodedSize(output.position(), size);
+        checkDecodedSize(output.position(), size);
         return output.flip();
     }
 
@@ -59,5 +59,11 @@ final class ZstdDecoder implements AutoCloseable {
         }
         context.reset();
         streamStarted = true;
+    }
+
+    static void checkDecodedSize(int size, int expectedSize) throws ProtocolException {
+        if (size != expectedSize) {
+            throw new ProtocolException("A frame decodes to " + size + " bytes, expected " + expectedSize);
+        }
     }
 }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * snapshot at a takeover, at a new segment, and within {@link #SNAPSHOT_INTERVAL} of any other change.
  */
 final class BatchingSyncRecorder implements SyncRecorder {
-
     static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(10);
     private static final long MIN_PROGRESS_INTERVAL_MS = 200;
     private static final long MAX_PROGRESS_INTERVAL_MS = 1_000;

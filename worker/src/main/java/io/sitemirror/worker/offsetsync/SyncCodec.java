@@ -19,7 +19,6 @@ import org.apache.kafka.common.Uuid;
 final class SyncCodec {
     private static final byte FORMAT_VERSION = 1;
     private static final int KEY_SIZE = 21;
-
     /** Leaves room for sums of offsets without overflow. */
     private static final long MAX_OFFSET = 1L << 61;
 

@@ -121,7 +121,6 @@ final class SyncStore {
 
     private void applyRecords(int partition, List<LogRecord> records) {
         problems.clear(READ_PROBLEM_KIND, SyncTopic.NAME);
-
         for (LogRecord record : records) {
             ByteBuffer key = record.key();
             ByteBuffer value = record.value();
@@ -129,7 +128,6 @@ final class SyncStore {
                 if (partition == SyncTopic.SNAPSHOT_PARTITION && key != null) {
                     CopyId copy = SyncCodec.decodeKey(key);
                     applySnapshot(copy, value == null ? null : SyncCodec.decodeSnapshot(value));
-
                 } else if (value != null) {
                     for (Map.Entry<CopyId, SyncProgress> entry : SyncCodec.decodeBatch(value)) {
                         index.applyProgress(entry.getKey(), entry.getValue());

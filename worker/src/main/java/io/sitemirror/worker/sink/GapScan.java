@@ -29,7 +29,7 @@ final class GapScan extends LogScan {
     private final int pendingRecordCount;
     private final Consumer<Result> onResult;
     private boolean knownEndConfirmed;
-    private boolean highWatermarkCurrent;
+    private boolean highWatermarkAwaited;
     private long pendingOffset = -1;
     private long foreignOffset = -1;
     private long zombieOffset = -1;
@@ -88,7 +88,7 @@ final class GapScan extends LogScan {
 
     @Override
     void onLogEnd(LogChunk chunk) {
-        if (!knownEndConfirmed && !highWatermarkCurrent) {
+        if (!knownEndConfirmed && !highWatermarkAwaited) {
             awaitHighWatermark();
             return;
         }
@@ -106,7 +106,7 @@ final class GapScan extends LogScan {
 
     /** A new leader's high watermark can be below acknowledged records. Until it is not, only ListOffsets fails (KIP-207). */
     private void awaitHighWatermark() {
-        highWatermarkCurrent = true;
+        highWatermarkAwaited = true;
         findHighWatermark(unused -> startReading());
     }
 

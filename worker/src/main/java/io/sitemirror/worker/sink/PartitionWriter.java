@@ -308,7 +308,7 @@ final class PartitionWriter implements FencedLog.Listener {
                             + tail.getMisplacedOffset() + ". Copying resumes from the records before that batch.");
         } else if (tail.getCopiedEndOffset() == 0 && fence.deletedEndOffset() > recorder.getStoredEndOffset()) {
             problems.reportDuplicates(
-                    "Offsets %d to %d were deleted before they were in the offset syncs. Any records among them are copied again."
+                    "Offsets %d to %d were deleted before they were in the offset syncs. They may have been only markers; any records among them are copied again."
                             .formatted(recorder.getStoredEndOffset(), fence.deletedEndOffset() - 1));
         }
     }

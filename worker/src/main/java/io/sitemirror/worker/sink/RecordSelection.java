@@ -46,7 +46,6 @@ final class RecordSelection {
             if (recordSize > maxSize - size && recordCount > 0) {
                 break;
             }
-
             recordCount++;
             size += recordSize;
             maxTimestamp = Math.max(maxTimestamp, records.getTimestamp(index));

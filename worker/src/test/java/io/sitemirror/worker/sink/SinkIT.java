@@ -107,8 +107,9 @@ class SinkIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"gzip", "zstd"})
-    void preservesLargeBatchesThatOtherThreadsCompress(String codec) {
+    @ValueSource(strings = {"none", "gzip", "lz4", "zstd"})
+    void preservesLargeBatches(String codec) throws Exception {
+        setBrokerMessageLimit(1_000_000);
         origin.setCodec(codec);
         for (int index = 0; index < 12; index++) {
             origin.appendRecord(
@@ -151,12 +152,7 @@ class SinkIT {
                         .anySatisfy(
                                 cause -> assertThat(cause).contains("origin offset 2", "max.message.bytes of 5000")));
 
-        admin.incrementalAlterConfigs(Map.of(
-                        new ConfigResource(ConfigResource.Type.TOPIC, copy),
-                        List.of(new AlterConfigOp(
-                                new ConfigEntry("max.message.bytes", "9000"), AlterConfigOp.OpType.SET))))
-                .all()
-                .get();
+        setBrokerMessageLimit(9_000);
 
         assertCopyEqualsOrigin("read_uncommitted");
         await().atMost(TIMEOUT).until(() -> problems.getProblems().isEmpty());
@@ -180,6 +176,16 @@ class SinkIT {
             assertCopyEqualsOrigin("read_uncommitted");
             closeClients();
         }
+    }
+
+    private void setBrokerMessageLimit(int maxMessageBytes) throws Exception {
+        admin.incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.TOPIC, copy),
+                        List.of(new AlterConfigOp(
+                                new ConfigEntry("max.message.bytes", Integer.toString(maxMessageBytes)),
+                                AlterConfigOp.OpType.SET))))
+                .all()
+                .get();
     }
 
     private static boolean hasCopied(SinkTask task) {

@@ -9,7 +9,7 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.protocol.Writable;
 
 /**
- * A produce request body that Kafka's codec serializes into one direct buffer.
+ * The body of a request with small batches, which Kafka's codec serializes into one direct buffer.
  *
  * <p>Kafka would send two buffers per batch, and with TLS each
  * costs a TLS record and a system call; see {@code journal/produce-batching.md}.

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.ConnectionRange;
-import io.sitemirror.worker.kafka.EpochEndQuery;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import java.nio.ByteBuffer;
@@ -18,9 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
@@ -46,8 +43,6 @@ final class ProduceQueue {
 
     /** Netty pools buffers of up to 1 MiB; a larger request would be allocated and zeroed each time. */
     private static final int TARGET_REQUEST_SIZE = 1_010_000;
-
-    private static final int MAX_EARLY_CONFIRMATION_COUNT = 1_000;
     /** The errors that a broker returns only before it has appended. NOT_LEADER_OR_FOLLOWER is not one of them. */
     private static final Set<Errors> REJECTIONS = EnumSet.of(
             Errors.NOT_ENOUGH_REPLICAS,
@@ -184,38 +179,18 @@ final class ProduceQueue {
             if (brokers.isDisconnected(brokerId, connectionIndex)) {
                 connectedNanos.remove(connectionIndex);
             }
-            Long openedNanos = connectedNanos.get(connectionIndex);
-            long nowNanos = eventLoop.getNanoTime();
-            Predicate<Append> isUnconfirmed =
-                    append -> append.batch().producer().producerId() >= 0
-                            && (openedNanos == null || !append.continuity().isConfirmed(openedNanos, nowNanos));
-            List<Append> unconfirmed =
-                    appends.values().stream().filter(isUnconfirmed).toList();
+            EpochConfirmation confirmation = new EpochConfirmation(
+                    appends.values(), unsentAppends, connectedNanos.get(connectionIndex), eventLoop.getNanoTime());
+            List<Append> unconfirmed = confirmation.getUnconfirmedAppends();
             if (unconfirmed.isEmpty()) {
                 send();
                 return;
             }
-            // Including the queued batches saves their requests this round trip.
-            Map<TopicPartition, Append> queried = new HashMap<>();
-            Stream.concat(
-                            unconfirmed.stream(),
-                            unsentAppends.stream()
-                                    .limit(MAX_EARLY_CONFIRMATION_COUNT)
-                                    .filter(isUnconfirmed))
-                    .forEach(append -> queried.putIfAbsent(append.partition().topicPartition(), append));
-            EpochEndQuery query = new EpochEndQuery();
-            queried.forEach(
-                    (partition, append) -> query.addPartition(partition, append.leaderEpoch(), append.leaderEpoch()));
             brokers.<OffsetsForLeaderEpochResponse>send(
                     brokerId,
                     connectionIndex,
-                    query.toRequest(),
-                    response -> {
-                        Map<TopicPartition, EpochEndOffset> ends = EpochEndQuery.parseResponse(response);
-                        queried.forEach((partition, append) ->
-                                append.continuity().recordEpochEnd(nowNanos, ends.get(partition)));
-                        onEpochEnds(unconfirmed, ends);
-                    },
+                    confirmation.createRequest(),
+                    response -> onEpochEnds(unconfirmed, confirmation.recordResponse(response)),
                     this::rejectAllAppends);
         }
 

@@ -1,0 +1,70 @@
+package io.sitemirror.worker.kafka.produce;
+
+import io.sitemirror.worker.kafka.EpochEndQuery;
+import io.sitemirror.worker.kafka.produce.ProduceQueue.Append;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+import org.jspecify.annotations.Nullable;
+
+/** One query for the leader epochs that {@link LogContinuity} requires before a produce request. */
+final class EpochConfirmation {
+    private static final int MAX_QUEUED_APPEND_COUNT = 1_000;
+
+    private final Map<TopicPartition, Append> queriedAppends = new HashMap<>();
+    private final List<Append> unconfirmedAppends;
+    private final long startNanos;
+
+    /**
+     * Selects the appends to query.
+     *
+     * @param queuedAppends are included if a query is required anyway, which saves their requests a round trip
+     * @param connectedNanos the time of the connection's first response, or null if it has had none
+     */
+    EpochConfirmation(
+            Collection<Append> appends,
+            Collection<Append> queuedAppends,
+            @Nullable Long connectedNanos,
+            long nowNanos) {
+        startNanos = nowNanos;
+        Predicate<Append> isUnconfirmed = append -> append.batch().producer().producerId() >= 0
+                && (connectedNanos == null || !append.continuity().isConfirmed(connectedNanos, nowNanos));
+        unconfirmedAppends = appends.stream().filter(isUnconfirmed).toList();
+        if (!unconfirmedAppends.isEmpty()) {
+            Stream.concat(
+                            unconfirmedAppends.stream(),
+                            queuedAppends.stream()
+                                    .limit(MAX_QUEUED_APPEND_COUNT)
+                                    .filter(isUnconfirmed))
+                    .forEach(append ->
+                            queriedAppends.putIfAbsent(append.partition().topicPartition(), append));
+        }
+    }
+
+    /** Returns the request's appends that must wait for the response. */
+    List<Append> getUnconfirmedAppends() {
+        return unconfirmedAppends;
+    }
+
+    OffsetsForLeaderEpochRequest.Builder createRequest() {
+        EpochEndQuery query = new EpochEndQuery();
+        queriedAppends.forEach(
+                (partition, append) -> query.addPartition(partition, append.leaderEpoch(), append.leaderEpoch()));
+        return query.toRequest();
+    }
+
+    /** Confirms the logs that have lost nothing, and returns all results. */
+    Map<TopicPartition, EpochEndOffset> recordResponse(OffsetsForLeaderEpochResponse response) {
+        Map<TopicPartition, EpochEndOffset> ends = EpochEndQuery.parseResponse(response);
+        queriedAppends.forEach(
+                (partition, append) -> append.continuity().recordEpochEnd(startNanos, ends.get(partition)));
+        return ends;
+    }
+}
