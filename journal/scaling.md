@@ -46,6 +46,9 @@ which `c36993f` corrected.
 After a broker's failure the sink also fenced several shards again, because a new leader "no longer has the acknowledged record".
 No record was lost or duplicated.
 
+MirrorMaker 2 ran on those machines with five copying workers and one checkpoint worker per site. It sent 283 Mbit/s to Harbor
+undisturbed and 383 Mbit/s in its backlog, and its largest process had 3.4 GB.
+
 ## 1 to 16 workers
 
 Throughput doubled from one to two workers and stopped at about 150,000 records/s from four. Workers used 0.3-0.8 of their two
@@ -139,15 +142,18 @@ Checkpoints and leases have only one possible server, so a broken path between e
 
 ## 50 workers per site on separate machines
 
-[performance.md](../docs/performance.md#50-workers-per-site) has the figures. Start-up, membership and the records held. P5 did not:
+With two brokers per site (`989e942`), start-up, membership and the records held. P5 did not, with ages of 34 and 39 s:
 
 - After a takeover just before the load stopped, the last commit of a few real consumers never reached another site. The same
   happened once after the backlog. The probable cause was found by reading and reproduced in `OffsetSyncScenarioTest`: a slow fence
   repeats its marker, the second marker lands after the sink's last append, and a consumer commits past it. The offset map ends
-  before that offset, so the commit waited for an append that never came. The translator now reads that tail. The run was not repeated.
+  before that offset, so the commit waited for an append that never came. The translator now reads that tail.
 - From 16 s after the link's return, position transactions at North and Harbor timed out, and North's fences got
   `CONCURRENT_TRANSACTIONS` for about 10 s. The lag from East to North, which has no budget, reached 15 s at p99. Two brokers for 45
   workers were probably overloaded, but they were not profiled.
+
+With eight brokers per site and `5bdfbf1`, [every promise held](../docs/performance.md#50-workers-per-site). Both changed, so the run does
+not tell which mattered. A run with 64 workers per site failed to get its 243 machines.
 
 ## Three two-core workers
 
@@ -177,6 +183,21 @@ Not changed:
   of its commit thread. The method and its table are private, so the alternatives are reflection or several selectors per thread.
 - A killed broker is replaced after 12 s with Kafka's default session timeout. Producers and position transactions both wait that long.
   A lower timeout would have shortened the fault instead of the response to it.
+
+### The 30-minute run
+
+[performance.md](../docs/performance.md#bixby-with-a-30-minute-outage) has the figures. Against the run of `319c980`, a site had 6 worker cores
+instead of 24, recovery took 359 s instead of 418 s, and the maximum age was 21 s instead of 76 s. Still open:
+
+| Observation | Evidence |
+|---|---|
+| P5 is missed for about 10 s after North's return | The coordinators had loaded after 2 s, but the workers used both cores. In the short run's profile, the optimizing compiler had 28% and the position thread 20%. Untried: delaying the backlog until the first import. |
+| It is missed again when the groups move back, despite `d8e0d4d` | North's brokers were unevenly loaded, the busiest saturated, and a coordinator moved. The cause was not isolated. |
+| Those groups repeat 15 million records | `/ready` waits for positions but not for records, and the load moves them without waiting for `failover`, so they resume from clamped positions. |
+| Positions stalled again 30 s after the killed broker's restart | Producers at East and Harbor stalled too. That broker's JVM was cold, and one at Harbor had up to 1.4 vCPUs of steal time. |
+| Workers reach 2.0 GB in a long backlog | They had 1.3 GB after a 150 s outage. The heap was not analysed. |
+| Two of Harbor's three workers receive only 215-240 Mbit/s | They used 1.7 of their two cores. |
+| In its last 25 s the recovery leaves up to 60% of the link idle | Not traced; the hottest partitions probably finish last. |
 
 ## Ten times the load
 
