@@ -28,6 +28,7 @@ fault schedule changed.
 | `4f51760`: only the testbed limits a worker to six collector threads | Benchmarks keep their setting, which is no longer the shipped one. |
 | `ec33ae0`: a tick's records are generated before they are sent | Undone by `f8231cf`. |
 | `396b0ed`: `StallMonitorTest` | Stricter: two delays are shorter. |
+| `b05de39`: `SinkIT` | Stricter: large batches are also sent uncompressed and with LZ4. The higher `max.message.bytes` applies only to that test, whose uncompressed batches need it. |
 | `627297a`: `CompressionPolicyTest` | One test first spends encoding time and keeps its expected values; a new one covers the idle encoder. |
 | `e82ecad`: stored tails in `SinkSimulation` | A separate random generator leaves the faults' generator alone. A third of the seeds store no tail, so the backward search runs in fewer takeovers than before, and the new path in the others. |
 | `14a165a`: `InMemoryOrigin` ignores an unknown fingerprint | It ignored the null that this value replaces. `RestoredOriginTest` and `RestoreSimulationTest` use the real origin. |
