@@ -46,3 +46,25 @@ Wrong guess: the stock producers take 2 vCPUs for scanning partitions, so I gene
 - **No compression on a link without a budget** would raise the JSON drain per core, and send four times the bytes over a link whose cost is unknown.
 - **Fewer copies in a drain.** In a profile of incompressible records, the JIT compiler took 27% of the workers' CPU, links 21%, sinks 17%, sources 14%
   and collections 4%. No copy exceeded 2% of the total, and AES took 1.5%.
+
+## Packet level
+
+Three simultaneous runs of aeba220 on 10 vCPUs each were a poor method. The first three also used memory that the host may not have provided yet.
+
+| Condition | Recovery, s | Use in the backlog phase | Oldest checkpoint, s |
+|---|---|---|---|
+| 90 ms | 18.0 | 62-80% | **10.1** |
+| 90 ms, 0.1% loss | 21.9 | 58-61% | 9.9 |
+| 90 ms, 1% loss | 18.8 | 57-59% | 9.3 |
+| 180 ms | 11.5 | 81-89% | **10.2** |
+| 180 ms, 1% loss | 14.7 | 81-85% | 6.9 |
+| Capacity 200 Mbit/s | 16.8 | 43-50% | 5.3 |
+| 90 ms, alone on 32 vCPUs (af19da4) | 8.5 | 93-95% | 2.7 |
+
+No second exceeded 98.3% of the budget. Four of six runs on 7 contended vCPUs also violated P5, three of them with local writes of over 10 s.
+A shortage of CPU is the likely cause of all these violations; it was not isolated.
+
+## Result
+
+At af19da4 the full load recovers in 12.3, 10.9 and 11.0 s against the baseline's 14.2, 14.1 and 13.3 s. North-East lag p99 in the backlog was worse in two
+of the three pairs (425 and 402 against 276 and 233 ms). Six catch-up fetches on the same broker and thread are a possible cause, which was not tested.
