@@ -40,8 +40,8 @@ final class LibraryPreloader {
         });
     }
 
-    static void waitForNetty() {
-        netty.join();
+    static void waitForNettyAndCodecs() {
+CompletableFuture.allOf(netty, codecs).join();
     }
 
     static void waitForKafkaAndCodecs() {

@@ -168,7 +168,7 @@ final class Worker {
     private static Future<NettyTransport> startTransport(
             String site, ObservableValue<MirrorConfig> config, WorkerAddresses addresses, ProblemRegistry problems) {
         FutureTask<NettyTransport> transportStart = new FutureTask<>(() -> {
-            LibraryPreloader.waitForNetty();
+            LibraryPreloader.waitForNettyAndCodecs();
             return NettyTransport.start(site, config, addresses.listen(), problems);
         });
         DaemonThreads.createThread("link-start", transportStart).start();
