@@ -48,7 +48,7 @@ Rows without a commit were uncommitted trials. [position-speed.md](position-spee
 
 ## After the baseline
 
-The pass is not reliable. All three later runs, with seed 2, violated P5; none lost, duplicated or skipped a record.
+The pass is not reliable. The next three runs, with seed 2, violated P5; none lost, duplicated or skipped a record.
 
 | Commit | Recovery | Maximum age | Finding |
 |---|---|---|---|

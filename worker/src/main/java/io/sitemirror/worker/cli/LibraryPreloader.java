@@ -41,7 +41,7 @@ final class LibraryPreloader {
     }
 
     static void waitForNettyAndCodecs() {
-CompletableFuture.allOf(netty, codecs).join();
+        CompletableFuture.allOf(netty, codecs).join();
     }
 
     static void waitForKafkaAndCodecs() {
