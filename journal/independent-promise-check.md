@@ -2,7 +2,8 @@
 
 The testbed's history checker comes from the same project as the workers, so it can share their mistakes. This check was
 made by a model that wrote no product code and did not read the `load` and `checker` packages. Its recorder and checker
-were written for the purpose and are not in the repository. A [second check](#second-check) covers later commits.
+were written for the purpose and are not in the repository. A [second](#second-check) and a [third check](#third-check)
+cover later commits.
 
 ## Promises and checks
 
@@ -185,3 +186,70 @@ In the first Failover run the crashed consumers still sent `LeaveGroup`; the lat
 
 Not covered: scale, packet loss, power loss, unclean elections, retention, compaction, rewinds, conflicts, position
 expiry, Streams groups and a rebuild with a new cluster ID. The link was above 85% of its budget for at most 18 s per run.
+
+## Third check
+
+Made by a third model that wrote no product code and did not use `load` or `checker`. It aimed at the changes since
+6ff8d8b: takeovers from stored progress, the new batch and frame encoders, lazy offset syncs and the validation of restored
+origins. It extends the second check's recorder and checker to 65 partitions per site:
+
+| Addition | Check |
+|---|---|
+| Truncated and corrupted JSON; null, 0-3 byte and up to 1 MB values; large keys and headers; 300 headers; timestamps 0 and 2^63-1; each with all five producer codecs | Every byte of key, value, headers and timestamp |
+| Compacted topics, plain and transactional, with tombstones, idle partitions and old timestamps | A record may be absent only if a later one has its key, or if it is a tombstone of a topic that expires them after 3 s |
+| Topics with 25-30 s of retention that become idle, or get only aborted records | Live readers get every committed record; workers' logs are searched for incidents |
+| Probe groups, each of which commits random offsets once, also inside gaps, at an origin or a copy | No fetched translation skips a record; the final one repeats none |
+
+Those topics roll segments every 2 s, and brokers compact, delete and expire producers every 1-2 s. In run C all three Harbor
+workers had decoded split frames and started their compression threads.
+
+**The checker can fail.** The second check's 15 doctorings each failed on run F, which is otherwise clean. So did three new ones
+on run A: probe translations raised by 1, lowered by 1, and records dropped from a compacted copy. One false alarm was corrected:
+with old timestamps the origin broker had expired a stock producer's state and stored its retry twice. The copies had both records, as they should.
+
+### Results
+
+| Run | Brokers, workers per site | Faults |
+|---|---|---|
+| A | 1, 2 | A cut; kills, pauses and a move in its backlog; all East workers killed, then paused in their backlog; a broker restart |
+| B | 1, 2 | Twice: a broker restart, then every worker paused in turn |
+| C | 3, 3, production JVM options | The second check's "Links, workers" at 2.5 times its JSON rate |
+| D | 3, 2, Harbor on 3.9.1 | A cut, followed by a kill, a move, a pause and failback; a broker each killed, paused and wiped; North dark, two moves and failback |
+| E | 1, 2 | As B, once, at the same time as D |
+| F | 3, 2 | D's first part, with default broker intervals, fewer requests, 12 groups and one transactional producer per site |
+
+Topics have one replica per broker. The budget was 8 Mbit/s in D and F, otherwise 16 Mbit/s.
+
+| | A | B | C | D | E | F |
+|---|---|---|---|---|---|---|
+| Commit | d8e0d4d | d8e0d4d | 5bdfbf1 | 5bdfbf1 | 5bdfbf1 | 5bdfbf1 |
+| vCPUs; typical use | 4, shared | 4, shared | 16; 90-100% | 16; 90-100% | 16; 90% | 16; 50-85% |
+| Saved records | 154,090 | 102,406 | 410,273 | 123,440 | 65,838 | 34,407 |
+| Fetched offsets | 96,249 | 47,932 | 138,431 | 91,975 | 49,065 | 14,643 |
+| Lost, duplicated, reordered, altered or skipped | 0 | 0 | 0 | 0 | 0 | 0 |
+| Probe translations that repeat a record | **13** of 82,056 | 0 of 85,476 | **7** of 111,588 | | | |
+| Maximum checkpoint age | Not judged | Not judged | **14.3 s or more** | **33.1 s** | Not judged | 4.4 s |
+| The same, to a site where the group's consumer crashed | | | 21.2 s | 52.7 s | | 2.3 s |
+| Slowest acknowledgement without a broker fault | Not judged | Not judged | 8.2 s | 7.3 s | Not judged | 3.9 s |
+| Peak second over budget | 0.782 | 0.860 | 0.920 | 0.851 | 0.857 | 0.860 |
+
+P2, P3, P4, P6 and P7 held in all runs, and no acknowledged write was lost. P5 held only in F, which was added because the
+check's own load saturated the cores in C and D. So C and D are outside the assumptions of guarantees.md, but they fail P5 as designed:
+
+- **C:** 14.3 s when a Harbor worker was killed in a backlog. The recorder read only 8 of the 50 partitions of
+  `__sitemirror.clamped-positions`, so for 19 of 24 groups the age runs from the record's arrival. Without that correction it is 34.3 s.
+- **D:** about 15 s around the kill in the backlog, 23.9 s during the broker failovers, and 33.1 s after North's return, until shortly
+  before `/ready` returned 200. Three groups that moved during the failovers repeated 44 to 84 records beyond the bound.
+
+Of 57 planned moves, six in D delivered 208 to 499 records again. All were outstanding from the unplanned move before, as failover.md describes.
+
+| Finding | State at 5bdfbf1 |
+|---|---|
+| A healthy origin raised `origin_unverified` 7 times in B. In the two partitions examined, the last record was a tombstone, followed by a new leader epoch and an aborted transaction. | Changed by 735c8ca. None in C, D or E, whose load produces that sequence only by chance. No run raised `origin_diverged`. |
+| `duplicate_records` is raised without a duplicate on idle copies with 25-30 s of retention: 137 times in C to E | Remains; exactly-once.md says so |
+| "No error at any lag" was false for an offset inside a compaction gap of a copy. These are the 20 probes; they repeat superseded records. | Remains; offset-syncs.md and failover.md say so |
+| `records_lost` also names offsets that held only aborted records and markers: 67 times in C to E | Remains; a worker cannot know what deleted offsets held |
+
+Not covered: later commits, among them b05de39 and 3c55766; scale; an actual restore or rebuild; packet loss, power loss and
+unclean elections; rewinds, conflicts, position expiry and Streams groups. P6 was tested lightly: the link was above 85% of its
+budget for at most 17 s per run. P5 without saturation rests on one run of 107 s, with no broker or site fault.
