@@ -15,7 +15,7 @@ import io.sitemirror.worker.link.netty.NettyTransport;
 import io.sitemirror.worker.link.striping.StripedTransport;
 import io.sitemirror.worker.migration.CompatibilityTopics;
 import io.sitemirror.worker.migration.MirrorMakerAdopter;
-import io.sitemirror.worker.offsetsync.OffsetSyncs;
+import io.sitemirror.worker.offsetsync.service.OffsetSyncs;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.sink.Sink;

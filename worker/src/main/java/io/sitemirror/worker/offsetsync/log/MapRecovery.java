@@ -1,0 +1,236 @@
+package io.sitemirror.worker.offsetsync.log;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
+import io.sitemirror.worker.offsetsync.map.OffsetRange;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.topic.AdoptedPrefix;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a stored offset map agree with the copy's log.
+ *
+ * <p>Log entries below the end of the map's local leader epoch cannot have been replaced since the map was stored, so
+ * that part of the map is kept. The remainder is rebuilt from the records' headers.
+ */
+public final class MapRecovery implements Cancellable {
+    private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);
+
+    /** A longer copy without any stored map is not read completely, because its sink waits for the result. */
+    private static final long MAX_REBUILT_OFFSET_COUNT = 1_000;
+
+    private static final long MIN_TAIL_OFFSET_COUNT = 16;
+
+    private final PartitionReader reader;
+    private final @Nullable AdoptedPrefix prefix;
+    private final int leaderEpoch;
+    private final long maxEndOffset;
+    private final Consumer<OffsetMapBuilder> onRecovered;
+    private long copiedEndOffset = Long.MAX_VALUE;
+    private boolean cancelled;
+
+    /** Recovers the map up to {@code maxEndOffset} or the end of {@code leaderEpoch}, whichever is lower. */
+    public MapRecovery(
+            PartitionReader reader,
+            @Nullable AdoptedPrefix prefix,
+            int leaderEpoch,
+            long maxEndOffset,
+            Consumer<OffsetMapBuilder> onRecovered) {
+        this.reader = reader;
+        this.prefix = prefix;
+        this.leaderEpoch = leaderEpoch;
+        this.maxEndOffset = maxEndOffset;
+        this.onRecovered = onRecovered;
+    }
+
+    public void ignoreHeadersFrom(long offset) {
+        copiedEndOffset = offset;
+    }
+
+    public void start(OffsetMap storedMap) {
+        if (cancelled) {
+            return;
+        }
+        int storedEpoch = storedMap.progress().localLeaderEpoch();
+        reader.lookUpLogStart(logStartOffset -> reader.lookUpEpochEnd(leaderEpoch, epochEnd -> {
+            long endOffset = Math.min(maxEndOffset, epochEnd.offset());
+            if (endOffset < 0) {
+                scheduleRetry(storedMap);
+            } else if (storedEpoch < 0 || storedEpoch == leaderEpoch) {
+                replayHeaders(storedMap, logStartOffset, endOffset, endOffset);
+            } else {
+                reader.lookUpEpochEnd(storedEpoch, validEnd -> {
+                    if (validEnd.leaderEpoch() == storedEpoch) {
+                        replayHeaders(storedMap, logStartOffset, validEnd.offset(), endOffset);
+                    } else {
+                        verifyLastRange(storedMap, logStartOffset, Math.min(validEnd.offset(), endOffset), endOffset);
+                    }
+                });
+            }
+        }));
+    }
+
+    @Override
+    public void cancel() {
+        cancelled = true;
+        reader.cancelOperations();
+    }
+
+    private void scheduleRetry(OffsetMap storedMap) {
+        reader.schedule(RETRY_BACKOFF, () -> start(storedMap));
+    }
+
+    /**
+     * Discards ranges until the last one agrees with the log. A log without the map's leader epoch can have other entries even
+     * below the end of an earlier epoch, because a second unclean election restores what the first one removed.
+     */
+    private void verifyLastRange(OffsetMap storedMap, long logStartOffset, long validEndOffset, long endOffset) {
+        OffsetRange range = storedMap.truncateTo(validEndOffset).getLastRange();
+        if (range == null || range.getCopyEndOffset() <= logStartOffset) {
+            replayHeaders(storedMap, logStartOffset, range == null ? 0 : range.getCopyEndOffset(), endOffset);
+            return;
+        }
+        long lastOffset = range.getCopyEndOffset() - 1;
+        AtomicBoolean confirmed = new AtomicBoolean();
+        new Replay(storedMap, storedMap, endOffset)
+                .scanHeaders(
+                        lastOffset,
+                        (copyOffset, header) -> {
+                            // If compaction removed the record, a later one shows that the log had it.
+                            confirmed.set(Long.compare(copyOffset, lastOffset)
+                                    == Long.compare(header.offset(), range.toOriginOffset(lastOffset)));
+                            return false;
+                        },
+                        nextOffset -> {
+                            if (confirmed.get()) {
+                                replayHeaders(storedMap, logStartOffset, range.getCopyEndOffset(), endOffset);
+                            } else {
+                                verifyLastRange(storedMap, logStartOffset, range.copyOffset(), endOffset);
+                            }
+                        });
+    }
+
+    private void replayHeaders(OffsetMap storedMap, long logStartOffset, long validEndOffset, long endOffset) {
+        OffsetMap validMap = storedMap.truncateTo(Math.min(endOffset, validEndOffset));
+        long startOffset = Math.max(validMap.progress().copyEndOffset(), logStartOffset);
+        if (prefix != null) {
+            startOffset = Math.max(startOffset, prefix.copyEndOffset());
+        }
+        Replay replay = new Replay(storedMap, validMap, endOffset);
+        if (storedMap.segments().isEmpty() && endOffset - startOffset > MAX_REBUILT_OFFSET_COUNT) {
+            replay.replayEnds(startOffset);
+        } else {
+            replay.replayFrom(startOffset);
+        }
+    }
+
+    /** One attempt to extend the valid part of a map to {@code endOffset}. */
+    private final class Replay {
+        private final OffsetMap storedMap;
+        private final OffsetMap validMap;
+        private final OffsetMapBuilder builder;
+        private final long endOffset;
+        private boolean tailFound;
+        private long repeatedOffset = -1;
+
+        Replay(OffsetMap storedMap, OffsetMap validMap, long endOffset) {
+            this.storedMap = storedMap;
+            this.validMap = validMap;
+            this.builder = new OffsetMapBuilder(validMap, leaderEpoch);
+            this.endOffset = endOffset;
+        }
+
+        void replayFrom(long startOffset) {
+            scanHeaders(
+                    startOffset,
+                    (copyOffset, header) -> {
+                        if (builder.getCopyEndOffset() == validMap.progress().copyEndOffset()) {
+                            repeatedOffset = validMap.findRepeatedOffset(header);
+                        }
+                        builder.replayRecord(copyOffset, header);
+                        return repeatedOffset < 0;
+                    },
+                    nextOffset -> {
+                        if (repeatedOffset >= 0) {
+                            // An owner whose map is lost copied records again that the log no longer had.
+                            reader.lookUpLogStart(logStartOffset ->
+                                    replayHeaders(storedMap, logStartOffset, repeatedOffset, endOffset));
+                            return;
+                        }
+                        builder.advanceCopyEnd(endOffset, leaderEpoch);
+                        builder.restoreTrailingProgress(storedMap);
+                        if (prefix != null && builder.getOriginEnd() == null) {
+                            builder.startSegment(prefix.originEnd());
+                        }
+                        onRecovered.accept(builder);
+                    });
+        }
+
+        /** Maps the first record and the tail, and leaves the offsets between them to header searches. */
+        void replayEnds(long startOffset) {
+            scanHeaders(
+                    startOffset,
+                    (copyOffset, header) -> {
+                        builder.replayRecord(copyOffset, header);
+                        return false;
+                    },
+                    nextOffset -> skipToTail(nextOffset, MIN_TAIL_OFFSET_COUNT));
+        }
+
+        private void skipToTail(long mappedEndOffset, long tailOffsetCount) {
+            if (endOffset - tailOffsetCount <= mappedEndOffset) {
+                replayFrom(mappedEndOffset);
+                return;
+            }
+            scanHeaders(
+                    endOffset - tailOffsetCount,
+                    (copyOffset, header) -> {
+                        tailFound = true;
+                        builder.skipToRecord(copyOffset, header);
+                        return false;
+                    },
+                    nextOffset -> {
+                        if (tailFound) {
+                            replayFrom(builder.getCopyEndOffset());
+                        } else {
+                            skipToTail(mappedEndOffset, 2 * tailOffsetCount);
+                        }
+                    });
+        }
+
+        private void scanHeaders(
+                long startOffset, BiPredicate<Long, OriginHeader> headerHandler, LongConsumer completionHandler) {
+            if (startOffset >= Math.min(endOffset, copiedEndOffset)) {
+                completionHandler.accept(endOffset);
+                return;
+            }
+            reader.scanHeaders(startOffset, endOffset, leaderEpoch, new PartitionReader.HeaderListener() {
+                @Override
+                public boolean onHeader(long copyOffset, OriginHeader header) {
+                    return copyOffset >= copiedEndOffset || headerHandler.test(copyOffset, header);
+                }
+
+                @Override
+                public boolean shouldFetch(long nextOffset) {
+                    return true;
+                }
+
+                @Override
+                public void onComplete(long nextOffset) {
+                    completionHandler.accept(nextOffset);
+                }
+
+                @Override
+                public void onLogChanged() {
+                    scheduleRetry(storedMap);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package io.sitemirror.worker.offsetsync.log;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.errors.InvalidMetadataException;
+
+/** The lookups, header scans and timers of one partition, which are cancelled together and share one problem. */
+public final class PartitionReader {
+    private static final String PROBLEM_KIND = "offset_lookup_failed";
+
+    /** Receives the result of {@link #scanHeaders}. */
+    public interface HeaderListener {
+        /** Receives the next record that has an origin header, and returns whether the scan should continue. */
+        boolean onHeader(long copyOffset, OriginHeader header);
+
+        /** Returns whether to fetch again after a response that ended at {@code nextOffset}. */
+        boolean shouldFetch(long nextOffset);
+
+        /** All headers below {@code nextOffset} have been delivered. */
+        void onComplete(long nextOffset);
+
+        /** The log was truncated at either end, or is not yet readable up to the end offset of the scan. */
+        void onLogChanged();
+    }
+
+    private final Scheduler scheduler;
+    private final LogReader reader;
+    private final TopicIdPartition partition;
+    private final ProblemRegistry problems;
+    private final List<Operation> operations = new ArrayList<>(0);
+    private boolean problemReported;
+
+    public PartitionReader(
+            Scheduler scheduler, LogReader reader, TopicIdPartition partition, ProblemRegistry problems) {
+        this.scheduler = scheduler;
+        this.reader = reader;
+        this.partition = partition;
+        this.problems = problems;
+    }
+
+    public TopicIdPartition getPartition() {
+        return partition;
+    }
+
+    public long getNanoTime() {
+        return scheduler.getNanoTime();
+    }
+
+    public void schedule(Duration delay, Runnable task) {
+        Operation timer = new Operation();
+        timer.register(scheduler.schedule(delay, () -> {
+            operations.remove(timer);
+            task.run();
+        }));
+    }
+
+    void lookUpLogStart(Consumer<Long> onResult) {
+        startLookup(
+                onResult,
+                callback -> reader.listOffset(
+                        partition.topicPartition(),
+                        LogReader.EARLIEST_TIMESTAMP,
+                        IsolationLevel.READ_UNCOMMITTED,
+                        callback,
+                        this::reportProblem));
+    }
+
+    /** See {@link LogReader#findEpochEnd}. */
+    void lookUpEpochEnd(int leaderEpoch, Consumer<LogPosition> onResult) {
+        startLookup(
+                onResult,
+                callback ->
+                        reader.findEpochEnd(partition.topicPartition(), leaderEpoch, callback, this::reportProblem));
+    }
+
+    /** Reads the headers from {@code startOffset} up to {@code endOffset}, which {@code maxLeaderEpoch} had reached. */
+    public void scanHeaders(long startOffset, long endOffset, int maxLeaderEpoch, HeaderListener listener) {
+        HeaderScan scan = new HeaderScan(endOffset, maxLeaderEpoch, listener);
+        scan.register(
+                reader.openCursor(partition, LogPosition.ofOffset(startOffset), IsolationLevel.READ_UNCOMMITTED, scan));
+    }
+
+    /** Cancels all pending operations. New ones may be started afterwards. */
+    public void cancelOperations() {
+        List.copyOf(operations).forEach(Operation::finish);
+    }
+
+    private <T> void startLookup(Consumer<T> onResult, Function<Consumer<T>, Cancellable> lookup) {
+        Operation operation = new Operation();
+        operation.register(lookup.apply(result -> {
+            operation.finish();
+            onResult.accept(result);
+        }));
+    }
+
+    private void reportProblem(KafkaException error) {
+        // A deleted topic causes metadata errors until the catalog reflects the deletion.
+        if (!(error instanceof InvalidMetadataException)) {
+            problemReported = true;
+            problems.report(
+                    PROBLEM_KIND,
+                    partition.topicPartition().toString(),
+                    "Reading offsets or headers fails with " + error + ".",
+                    "Check the partition's log and the worker's Read and Describe permissions on the topic.");
+        }
+    }
+
+    private class Operation {
+        private Cancellable handle = () -> {};
+
+        final void register(Cancellable startedOperation) {
+            handle = startedOperation;
+            operations.add(this);
+        }
+
+        final void finish() {
+            handle.cancel();
+            operations.remove(this);
+            if (problemReported) {
+                problemReported = false;
+                problems.clear(PROBLEM_KIND, partition.topicPartition().toString());
+            }
+        }
+    }
+
+    private final class HeaderScan extends Operation implements LogListener {
+        private final int maxLeaderEpoch;
+        private final HeaderListener listener;
+        private long endOffset;
+
+        HeaderScan(long endOffset, int maxLeaderEpoch, HeaderListener listener) {
+            this.endOffset = endOffset;
+            this.maxLeaderEpoch = maxLeaderEpoch;
+            this.listener = listener;
+        }
+
+        @Override
+        public void onChunk(LogChunk chunk) {
+            for (LogBatch batch : chunk.batches()) {
+                if (batch.baseOffset() >= endOffset) {
+                    break;
+                }
+                if (batch.leaderEpoch() > maxLeaderEpoch) {
+                    abort();
+                    return;
+                }
+                deliverHeaders(batch);
+            }
+            long nextOffset = chunk.nextPosition().offset();
+            if (nextOffset >= endOffset || !listener.shouldFetch(nextOffset)) {
+                finish();
+                listener.onComplete(Math.min(nextOffset, endOffset));
+            } else if (nextOffset >= chunk.highWatermark()) {
+                abort();
+            }
+        }
+
+        @Override
+        public void onRecordsDeleted(long firstLostOffset, long logStartOffset) {
+            abort();
+        }
+
+        @Override
+        public void onTruncation(long previousOffset, LogPosition divergence) {
+            abort();
+        }
+
+        @Override
+        public void onError(KafkaException error) {
+            reportProblem(error);
+        }
+
+        private void deliverHeaders(LogBatch batch) {
+            try (RecordIterator records = batch.openValidRecords()) {
+                for (LogRecord record = records.readNext();
+                        record != null && record.offset() < endOffset;
+                        record = records.readNext()) {
+                    OriginHeader header = OriginHeader.find(record.headers()).orElse(null);
+                    if (header != null && !listener.onHeader(record.offset(), header)) {
+                        endOffset = record.offset() + 1;
+                    }
+                }
+            }
+        }
+
+        private void abort() {
+            finish();
+            listener.onLogChanged();
+        }
+    }
+}

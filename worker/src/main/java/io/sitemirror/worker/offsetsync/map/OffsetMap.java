@@ -1,0 +1,207 @@
+package io.sitemirror.worker.offsetsync.map;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.offsetsync.StoredTail;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable, bounded offset syncs of one copy.
+ *
+ * @param segments in copy order; empty until the stream has started
+ */
+public record OffsetMap(List<Segment> segments, SyncProgress progress) {
+    public static final int MAX_RANGE_COUNT = 32;
+    public static final int MAX_SEGMENT_COUNT = 16;
+    public static final OffsetMap EMPTY = new OffsetMap(
+            List.of(),
+            new SyncProgress(new SyncVersion(-1, -1, 0, 0), -1, 0, LogPosition.ofOffset(0), false, List.of(), null));
+
+    public SyncVersion getVersion() {
+        return progress.version();
+    }
+
+    public boolean isAfter(OffsetMap other) {
+        return getVersion().isAfter(other.getVersion());
+    }
+
+    /**
+     * Returns whether the translations of {@code previous} remain valid. A new owner copies records again if retention
+     * deleted them before it read the syncs that map them.
+     */
+    public boolean continuesMap(OffsetMap previous) {
+        OffsetRange last = previous.getLastRange();
+        return segments.equals(previous.segments)
+                && (last == null
+                        || getVersion().hasSameOwner(previous.getVersion())
+                        || mapsRecord(last.getCopyEndOffset() - 1, last.getOriginEndOffset() - 1));
+    }
+
+    public boolean hasEvictedSegments() {
+        return getVersion().segmentCount() > segments.size();
+    }
+
+    @Nullable
+    public OffsetRange getLastRange() {
+        return progress.ranges().isEmpty()
+                ? null
+                : progress.ranges().get(progress.ranges().size() - 1);
+    }
+
+    @Nullable
+    public StoredTail getStoredTail() {
+        OffsetRange range = getLastRange();
+        LastRecord record = progress.lastRecord();
+        if (range == null || record == null || findSegmentIndex(range.copyOffset()) < 0) {
+            return null;
+        }
+        OriginHeader coordinates = new OriginHeader(
+                segments.get(findSegmentIndex(range.copyOffset())).start().topicId(),
+                range.originLeaderEpoch(),
+                range.getOriginEndOffset() - 1);
+        return new StoredTail(
+                new LogPosition(progress.localLeaderEpoch(), range.getCopyEndOffset()),
+                record.producerId(),
+                record.producerEpoch(),
+                new RecordFingerprint(coordinates, record.timestamp(), record.checksum()));
+    }
+
+    /** Returns the index of the segment that contains {@code copyOffset}, or -1 if it precedes all of them. */
+    public int findSegmentIndex(long copyOffset) {
+        int index = segments.size() - 1;
+        while (index >= 0 && segments.get(index).copyOffset() > copyOffset) {
+            index--;
+        }
+        return index;
+    }
+
+    public OriginPosition getSegmentEnd(int index) {
+        LogPosition end = index == segments.size() - 1
+                ? progress.originEnd()
+                : segments.get(index + 1).previousEnd();
+        return new OriginPosition(segments.get(index).start().topicId(), end.leaderEpoch(), end.offset());
+    }
+
+    /** Returns the position after the last record, or null if the last segment has no record. */
+    @Nullable
+    OriginPosition getPositionAfterLastRecord() {
+        OffsetRange last = getLastRange();
+        if (last == null || segments.isEmpty() || findSegmentIndex(last.copyOffset()) != segments.size() - 1) {
+            return null;
+        }
+        return new OriginPosition(
+                segments.get(segments.size() - 1).start().topicId(),
+                last.originLeaderEpoch(),
+                last.getOriginEndOffset());
+    }
+
+    /**
+     * Returns a copy offset from which on the last segment already has the record of {@code header}, or -1 if the
+     * record is new.
+     */
+    public long findRepeatedOffset(OriginHeader header) {
+        OriginPosition end = getPositionAfterLastRecord();
+        if (end == null || !header.isBefore(end)) {
+            return -1;
+        }
+        long offset = segments.get(segments.size() - 1).copyOffset();
+        for (OffsetRange range : progress.ranges()) {
+            if (range.copyOffset() >= offset && range.originOffset() < header.offset()) {
+                offset = range.copyOffset() + Math.min(range.recordCount(), header.offset() - range.originOffset());
+            }
+        }
+        return offset;
+    }
+
+    /** Returns this map with {@code update} applied, or this map if it is outdated or belongs to another snapshot. */
+    public OffsetMap applyProgress(SyncProgress update) {
+        if (!update.version().hasSameSegments(getVersion()) || !update.version().isAfter(getVersion())) {
+            return this;
+        }
+        long replacedFromOffset =
+                update.ranges().isEmpty() ? 0 : update.ranges().get(0).emptyFromOffset();
+        List<OffsetRange> ranges =
+                new ArrayList<>(progress.ranges().size() + update.ranges().size());
+        for (OffsetRange range : progress.ranges()) {
+            if (range.getCopyEndOffset() <= replacedFromOffset) {
+                ranges.add(range);
+            }
+        }
+        ranges.addAll(update.ranges());
+        RangeAccumulator.evictRanges(ranges, MAX_RANGE_COUNT);
+        return new OffsetMap(segments, withRanges(update, List.copyOf(ranges)));
+    }
+
+    /** Returns the progress without the ranges that a reader which knows the copy up to {@code copyOffset} has. */
+    public SyncProgress getProgressSince(long copyOffset) {
+        List<OffsetRange> ranges = progress.ranges();
+        int firstIndex = Math.max(0, ranges.size() - 1);
+        while (firstIndex > 0 && ranges.get(firstIndex - 1).getCopyEndOffset() > copyOffset) {
+            firstIndex--;
+        }
+        return withRanges(progress, ranges.subList(firstIndex, ranges.size()));
+    }
+
+    /** Returns the map up to its last mapped record below {@code endOffset}, or this map if it ends by that offset. */
+    public OffsetMap truncateTo(long endOffset) {
+        if (endOffset >= progress.copyEndOffset()) {
+            return this;
+        }
+        List<OffsetRange> ranges = progress.ranges().stream()
+                .filter(range -> range.copyOffset() < endOffset)
+                .map(range -> range.withRecordCount(Math.min(range.recordCount(), endOffset - range.copyOffset())))
+                .toList();
+        OffsetRange last = ranges.isEmpty() ? null : ranges.get(ranges.size() - 1);
+        if (last != null && findSegmentIndex(last.copyOffset()) >= 0) {
+            return createPrefix(
+                    segments.subList(0, findSegmentIndex(last.copyOffset()) + 1),
+                    last.getCopyEndOffset(),
+                    new LogPosition(last.originLeaderEpoch(), last.getOriginEndOffset()),
+                    ranges);
+        }
+        if (segments.isEmpty() || hasEvictedSegments()) {
+            return EMPTY;
+        }
+        // The start position outlives all records: with "start: latest" it could not be resolved again.
+        OriginPosition start = segments.get(0).start();
+        return createPrefix(
+                List.of(new Segment(0, start, LogPosition.ofOffset(0))),
+                0,
+                new LogPosition(start.leaderEpoch(), start.offset()),
+                List.of());
+    }
+
+    private boolean mapsRecord(long copyOffset, long originOffset) {
+        return progress.ranges().stream()
+                .anyMatch(range -> range.copyOffset() <= copyOffset
+                        && copyOffset < range.getCopyEndOffset()
+                        && range.toOriginOffset(copyOffset) == originOffset);
+    }
+
+    private OffsetMap createPrefix(
+            List<Segment> keptSegments, long copyEndOffset, LogPosition originEnd, List<OffsetRange> ranges) {
+        SyncVersion version = new SyncVersion(
+                getVersion().fenceLeaderEpoch(),
+                getVersion().fenceOffset(),
+                getVersion().segmentCount() - segments.size() + keptSegments.size(),
+                getVersion().sequence());
+        return new OffsetMap(
+                keptSegments,
+                new SyncProgress(version, progress.localLeaderEpoch(), copyEndOffset, originEnd, false, ranges, null));
+    }
+
+    private static SyncProgress withRanges(SyncProgress progress, List<OffsetRange> ranges) {
+        return new SyncProgress(
+                progress.version(),
+                progress.localLeaderEpoch(),
+                progress.copyEndOffset(),
+                progress.originEnd(),
+                progress.endsWithLoss(),
+                ranges,
+                progress.lastRecord());
+    }
+}

@@ -1,0 +1,159 @@
+package io.sitemirror.worker.offsetsync.map;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Extends an {@link OffsetMap} with a copy's events, which come from its sink or from its headers, in log order. */
+public final class OffsetMapBuilder {
+    private final RangeAccumulator ranges;
+    private List<Segment> segments;
+    private long segmentCount;
+    private int localLeaderEpoch;
+    private long copyEndOffset;
+    private int originEndLeaderEpoch;
+    private long originEndOffset;
+    private boolean endsWithLoss;
+    private @Nullable LastRecord lastRecord;
+
+    /** Continues {@code map}, which describes the local log as of {@code localLeaderEpoch}. */
+    public OffsetMapBuilder(OffsetMap map, int localLeaderEpoch) {
+        SyncProgress progress = map.progress();
+        OffsetRange lastRange = map.getLastRange();
+        this.ranges = new RangeAccumulator(
+                progress.ranges(), lastRange == null ? 0 : lastRange.getCopyEndOffset(), OffsetMap.MAX_RANGE_COUNT);
+        this.segments = map.segments();
+        this.segmentCount = progress.version().segmentCount();
+        this.localLeaderEpoch = localLeaderEpoch;
+        this.copyEndOffset = progress.copyEndOffset();
+        this.originEndLeaderEpoch = progress.originEnd().leaderEpoch();
+        this.originEndOffset = progress.originEnd().offset();
+        this.endsWithLoss = progress.endsWithLoss();
+    }
+
+    /** Returns the position up to which the copy is complete, or null if the stream has not started. */
+    @Nullable
+    public OriginPosition getOriginEnd() {
+        return segments.isEmpty()
+                ? null
+                : new OriginPosition(getOriginTopicId(), originEndLeaderEpoch, originEndOffset);
+    }
+
+    public long getStreamStartOffset() {
+        return segmentCount > segments.size()
+                ? 0
+                : segments.stream()
+                        .map(Segment::start)
+                        .filter(start -> start.topicId().equals(getOriginTopicId()))
+                        .mapToLong(OriginPosition::offset)
+                        .min()
+                        .orElse(0);
+    }
+
+    public List<Long> getSegmentStartOffsets() {
+        return segments.stream().map(Segment::copyOffset).toList();
+    }
+
+    public void startSegment(OriginPosition start) {
+        List<Segment> extended = new ArrayList<>(segments);
+        extended.add(new Segment(copyEndOffset, start, new LogPosition(originEndLeaderEpoch, originEndOffset)));
+        if (extended.size() > OffsetMap.MAX_SEGMENT_COUNT) {
+            extended.remove(0);
+        }
+        segments = List.copyOf(extended);
+        segmentCount++;
+        ranges.closeRange();
+        originEndLeaderEpoch = start.leaderEpoch();
+        originEndOffset = start.offset();
+    }
+
+    public void addRecord(long copyOffset, int originLeaderEpoch, long originOffset) {
+        ranges.addRecord(copyOffset, originLeaderEpoch, originOffset);
+        copyEndOffset = copyOffset + 1;
+        originEndLeaderEpoch = originLeaderEpoch;
+        originEndOffset = originOffset + 1;
+        endsWithLoss = false;
+        lastRecord = null;
+    }
+
+    /** Describes the record at {@code copyOffset}, unless it is not the last one that was added. */
+    public void setLastRecord(long copyOffset, LastRecord record) {
+        if (copyOffset + 1 == ranges.getEmptyFromOffset()) {
+            lastRecord = record;
+        }
+    }
+
+    /** Adds a record read from the copy, and starts a segment if its header does not continue the current one. */
+    public void replayRecord(long copyOffset, OriginHeader header) {
+        if (segments.isEmpty()
+                || !header.topicId().equals(getOriginTopicId())
+                || header.offset() < originEndOffset
+                || header.leaderEpoch() < originEndLeaderEpoch) {
+            // The stream may have started before this record, so a copy that loses all records must resume at 0.
+            startSegment(new OriginPosition(header.topicId(), OriginPosition.UNKNOWN_EPOCH, 0));
+        }
+        addRecord(copyOffset, header.leaderEpoch(), header.offset());
+    }
+
+    /**
+     * Adds a record and leaves the offsets before it unmapped. Does nothing if the record is of another incarnation,
+     * because the start of its segment is needed. A divergence in unmapped offsets can cause repeats, but no skip.
+     */
+    public void skipToRecord(long copyOffset, OriginHeader header) {
+        if (header.topicId().equals(getOriginTopicId()) && header.offset() >= originEndOffset) {
+            ranges.skipTo(copyOffset);
+            addRecord(copyOffset, header.leaderEpoch(), header.offset());
+        }
+    }
+
+    public long getCopyEndOffset() {
+        return copyEndOffset;
+    }
+
+    public void advanceCopyEnd(long offset, int leaderEpoch) {
+        copyEndOffset = Math.max(copyEndOffset, offset);
+        localLeaderEpoch = Math.max(localLeaderEpoch, leaderEpoch);
+    }
+
+    /** Moves the origin end to {@code position} if that is further, and returns whether it was. */
+    public boolean advanceOriginEnd(OriginPosition position, boolean recordsLost) {
+        if (position.offset() <= originEndOffset) {
+            return false;
+        }
+        originEndLeaderEpoch = position.leaderEpoch();
+        originEndOffset = position.offset();
+        endsWithLoss |= recordsLost;
+        return true;
+    }
+
+    /** Adopts what {@code storedMap} knows about the origin offsets after the last record, which no header shows. */
+    public void restoreTrailingProgress(OffsetMap storedMap) {
+        OriginPosition afterLastRecord = storedMap.getPositionAfterLastRecord();
+        if (afterLastRecord != null && afterLastRecord.equals(getOriginEnd())) {
+            advanceOriginEnd(
+                    storedMap.getSegmentEnd(storedMap.segments().size() - 1),
+                    storedMap.progress().endsWithLoss());
+        }
+    }
+
+    public OffsetMap build(int fenceLeaderEpoch, long fenceOffset, long sequence) {
+        return new OffsetMap(
+                segments,
+                new SyncProgress(
+                        new SyncVersion(fenceLeaderEpoch, fenceOffset, segmentCount, sequence),
+                        localLeaderEpoch,
+                        copyEndOffset,
+                        new LogPosition(originEndLeaderEpoch, originEndOffset),
+                        endsWithLoss,
+                        ranges.getRanges(),
+                        lastRecord));
+    }
+
+    private Uuid getOriginTopicId() {
+        return segments.get(segments.size() - 1).start().topicId();
+    }
+}

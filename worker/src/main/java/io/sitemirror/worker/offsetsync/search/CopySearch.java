@@ -1,0 +1,117 @@
+package io.sitemirror.worker.offsetsync.search;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
+import io.sitemirror.worker.offsetsync.log.LocalLog;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.offsetsync.map.OffsetRange;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Finds positions in a validated offset map. A null result means that headers are being read. */
+public record CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
+    /** Returns the position after the last record below {@code offset}, which is at most the map's end. */
+    @Nullable
+    public OriginPosition findOriginPosition(long offset) {
+        RangeSplit split = findSplit(new SplitQuery.AtCopyOffset(offset));
+        if (split == null) {
+            return null;
+        }
+        OffsetRange previous = split.previous();
+        int lastSegmentIndex = map.segments().size() - 1;
+        long readEndOffset = previous == null ? 0 : Math.min(offset, previous.getCopyEndOffset());
+        int segmentIndex = map.findSegmentIndex(readEndOffset - 1);
+        if (split.next() == null
+                && Math.max(0, segmentIndex) == lastSegmentIndex
+                && !map.progress().endsWithLoss()) {
+            return map.getSegmentEnd(lastSegmentIndex);
+        }
+        if (previous == null || segmentIndex < 0) {
+            // No site knows the zero topic ID, so it translates to the log start everywhere.
+            return map.hasEvictedSegments()
+                    ? new OriginPosition(Uuid.ZERO_UUID, OriginPosition.UNKNOWN_EPOCH, 0)
+                    : map.segments().get(0).start();
+        }
+        return new OriginPosition(
+                map.segments().get(segmentIndex).start().topicId(),
+                previous.originLeaderEpoch(),
+                previous.toOriginOffset(readEndOffset));
+    }
+
+    /**
+     * Returns the offset of the first record that a consumer at {@code position} has not read.
+     *
+     * @param originTopicId the latest known incarnation of the origin topic
+     */
+    @Nullable
+    public LocalPosition findLocalPosition(OriginPosition position, Uuid originTopicId) {
+        int segmentIndex = findSegmentIndex(position);
+        if (segmentIndex < 0) {
+            return map.segments().isEmpty() || position.topicId().equals(originTopicId)
+                    ? log.createPosition(map.progress().copyEndOffset(), Kind.CLAMPED)
+                    : log.createPosition(0, Kind.DIVERGED);
+        }
+        SplitQuery query = new SplitQuery.AtOriginPosition(
+                position,
+                map.segments().get(segmentIndex).copyOffset(),
+                segmentIndex == map.segments().size() - 1
+                        ? Long.MAX_VALUE
+                        : map.segments().get(segmentIndex + 1).copyOffset());
+        RangeSplit split = findSplit(query);
+        if (split == null) {
+            return null;
+        }
+        if (segmentIndex == 0
+                && map.hasEvictedSegments()
+                && split.getUnmappedStartOffset(0) <= map.segments().get(0).copyOffset()) {
+            return log.createPosition(0, Kind.DIVERGED);
+        }
+        OffsetRange next = split.next();
+        long offset =
+                next == null ? map.progress().copyEndOffset() : Math.max(next.copyOffset(), query.getBoundary(next));
+        return log.createPosition(offset, classify(position, segmentIndex, split, offset));
+    }
+
+    private Kind classify(OriginPosition position, int segmentIndex, RangeSplit split, long offset) {
+        OriginPosition end = map.getSegmentEnd(segmentIndex);
+        OffsetRange next = split.next();
+        if (isAfter(position, end) && position.offset() != end.offset()) {
+            return segmentIndex == map.segments().size() - 1 ? Kind.CLAMPED : Kind.DIVERGED;
+        }
+        long originOffset = next != null && map.findSegmentIndex(offset) == segmentIndex
+                ? next.toOriginOffset(offset)
+                : end.offset();
+        if (originOffset < position.offset()) {
+            return Kind.DIVERGED;
+        }
+        boolean followsDeletedRecords = split.getUnmappedStartOffset(0) < split.getUnmappedEndOffset();
+        return followsDeletedRecords && originOffset > position.offset() ? Kind.RAISED : Kind.EXACT;
+    }
+
+    private @Nullable RangeSplit findSplit(SplitQuery query) {
+        return headers.resolveSplit(query, RangeSplit.find(map.progress().ranges(), query));
+    }
+
+    /** Returns the first segment of the position's topic that reaches the position, else its last one, else -1. */
+    private int findSegmentIndex(OriginPosition position) {
+        int result = -1;
+        for (int index = 0; index < map.segments().size(); index++) {
+            OriginPosition end = map.getSegmentEnd(index);
+            if (end.topicId().equals(position.topicId())) {
+                result = index;
+                if (!isAfter(position, end)) {
+                    break;
+                }
+            }
+        }
+        return result;
+    }
+
+    private static boolean isAfter(OriginPosition position, OriginPosition other) {
+        boolean epochsKnown = position.leaderEpoch() >= 0 && other.leaderEpoch() >= 0;
+        return (epochsKnown && position.leaderEpoch() != other.leaderEpoch())
+                ? position.leaderEpoch() > other.leaderEpoch()
+                : position.offset() > other.offset();
+    }
+}

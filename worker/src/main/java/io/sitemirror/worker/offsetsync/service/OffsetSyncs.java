@@ -1,0 +1,82 @@
+package io.sitemirror.worker.offsetsync.service;
+
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.MetadataLeaderEpochs;
+import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.SyncRecorder;
+import io.sitemirror.worker.offsetsync.search.HeaderCache;
+import io.sitemirror.worker.offsetsync.search.RecentRanges;
+import io.sitemirror.worker.offsetsync.store.BatchingSyncRecorder;
+import io.sitemirror.worker.offsetsync.store.BrokerSyncTopic;
+import io.sitemirror.worker.offsetsync.store.SyncStore;
+import io.sitemirror.worker.offsetsync.translation.SiteTranslator;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.InternalTopics;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+
+/** A worker's offset syncs: one store and index, shared by its sinks and translators. Thread-safe. */
+public final class OffsetSyncs implements AutoCloseable {
+    private static final Duration FETCH_INTERVAL = Duration.ofMillis(20);
+    /** About 13 MB per translator, and up to 36 MB for its {@link RecentRanges}. */
+    private static final int MAX_CACHED_RANGE_COUNT = 250_000;
+
+    private static final int MAX_WINDOW_RANGE_COUNT = 1_024;
+
+    private final KafkaEventLoop eventLoop;
+    private final BrokerSyncTopic topic;
+    private final SyncStore store;
+    private final ObservableValue<TopicCatalog> catalog;
+    private final ProblemRegistry problems;
+
+    private OffsetSyncs(
+            KafkaClients clients,
+            InternalTopics internalTopics,
+            ObservableValue<TopicCatalog> catalog,
+            ProblemRegistry problems) {
+        this.catalog = catalog;
+        this.problems = problems;
+        eventLoop = clients.startEventLoop("offset-syncs");
+        topic = new BrokerSyncTopic(eventLoop, new BrokerProduceClient(eventLoop), internalTopics);
+        store = new SyncStore(eventLoop, new BrokerLogReader(eventLoop, FETCH_INTERVAL), topic, catalog, problems);
+    }
+
+    /** Starts loading the stored syncs in the background. */
+    public static OffsetSyncs start(
+            KafkaClients clients,
+            InternalTopics internalTopics,
+            ObservableValue<TopicCatalog> catalog,
+            ProblemRegistry problems) {
+        return new OffsetSyncs(clients, internalTopics, catalog, problems);
+    }
+
+    /** Returns a recorder for the thread of {@code scheduler}, to which {@code reader} belongs. */
+    public SyncRecorder createRecorder(Scheduler scheduler, LogReader reader) {
+        return new BatchingSyncRecorder(scheduler, reader, store, problems);
+    }
+
+    /** Returns a translator for the thread of {@code callerLoop}, to which {@code reader} belongs. */
+    public OffsetTranslator createTranslator(KafkaEventLoop callerLoop, LogReader reader) {
+        return new SiteTranslator(
+                callerLoop,
+                reader,
+                new MetadataLeaderEpochs(callerLoop.getBrokerClient().getMetadata()),
+                store,
+                catalog,
+                new HeaderCache.Budget(MAX_CACHED_RANGE_COUNT, MAX_WINDOW_RANGE_COUNT),
+                problems);
+    }
+
+    /** Writes the syncs of the recorders that were closed before, and stops. */
+    @Override
+    public void close() {
+        topic.flush();
+        eventLoop.close();
+    }
+}

@@ -1,0 +1,68 @@
+package io.sitemirror.worker.offsetsync.translation;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.log.LocalLog;
+import io.sitemirror.worker.offsetsync.log.PartitionReader;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Translates for a partition at its origin, where offsets are equal unless the log lost its tail or was recreated. */
+final class OriginTranslator extends PartitionTranslator {
+    /** Callers query once per 100 ms, and the result should be there for their next query. */
+    private static final Duration END_LOOKUP_DELAY = Duration.ofMillis(10);
+
+    OriginTranslator(
+            PartitionReader reader, LeaderEpochs leaderEpochs, OffsetTranslator.ChangeListener changeListener) {
+        super(reader, leaderEpochs, END_LOOKUP_DELAY, changeListener);
+    }
+
+    @Override
+    @Nullable
+    OriginPosition findOriginPosition(long offset, int leaderEpoch) {
+        if (leaderEpoch >= 0) {
+            return new OriginPosition(getPartition().topicId(), leaderEpoch, offset);
+        }
+        long clampedOffset = log.clampToEnd(offset);
+        if (clampedOffset == LocalLog.PENDING) {
+            return null;
+        }
+        int epoch = clampedOffset > log.getStartOffset() ? log.getLeaderEpoch() : OriginPosition.UNKNOWN_EPOCH;
+        while (epoch > 0) {
+            LogPosition previousEpochEnd = log.findEpochEnd(epoch - 1);
+            if (previousEpochEnd == null) {
+                return null;
+            }
+            if (previousEpochEnd.offset() < clampedOffset) {
+                break;
+            }
+            epoch = previousEpochEnd.leaderEpoch();
+        }
+        return new OriginPosition(getPartition().topicId(), epoch, clampedOffset);
+    }
+
+    @Override
+    @Nullable
+    LocalPosition findLocalPosition(OriginPosition position) {
+        if (!position.topicId().equals(getPartition().topicId())) {
+            return log.createPosition(0, Kind.DIVERGED);
+        }
+        if (!log.checkLeaderEpoch(position.leaderEpoch())) {
+            return null;
+        }
+        long offset;
+        if (position.leaderEpoch() >= 0 && position.leaderEpoch() < log.getLeaderEpoch()) {
+            LogPosition epochEnd = log.findEpochEnd(position.leaderEpoch());
+            offset = epochEnd == null ? LocalLog.PENDING : Math.min(position.offset(), epochEnd.offset());
+        } else {
+            offset = log.clampToEnd(position.offset());
+        }
+        return offset == LocalLog.PENDING
+                ? null
+                : log.createPosition(offset, offset < position.offset() ? Kind.DIVERGED : Kind.EXACT);
+    }
+}

@@ -1,0 +1,237 @@
+package io.sitemirror.worker.offsetsync.translation;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.PartitionMaps;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.log.PartitionReader;
+import io.sitemirror.worker.offsetsync.map.CopyId;
+import io.sitemirror.worker.offsetsync.search.HeaderCache;
+import io.sitemirror.worker.offsetsync.store.SyncIndex;
+import io.sitemirror.worker.offsetsync.store.SyncStore;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Routes each call to its partition's translator, which is created on first use and removed with its topic. */
+public final class SiteTranslator implements OffsetTranslator {
+    static final Duration LOG_START_REFRESH_INTERVAL = Duration.ofSeconds(5);
+
+    /** A metadata response lists every partition, and a stream of new groups would request one after another. */
+    private static final long TOPIC_CHECK_GAP_NANOS = Duration.ofMillis(200).toNanos();
+
+    private static final long TOPIC_CHECK_GAP_PER_PARTITION_NANOS = 50_000;
+    private static final long MAX_TOPIC_CHECK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Scheduler scheduler;
+    private final LogReader reader;
+    private final LeaderEpochs leaderEpochs;
+    private final SyncIndex index;
+    private final ObservableValue<TopicCatalog> catalog;
+    private final HeaderCache.Budget headerBudget;
+    private final ProblemRegistry problems;
+    private final Map<TopicPartition, PartitionTranslator> translators = PartitionMaps.createMap();
+    private final Map<CopyId, CopyTranslator> copyTranslators = new HashMap<>();
+    /** Partitions whose queries wait for the catalog, the index or a metadata update. */
+    private final Set<TopicPartition> deferredPartitions = PartitionMaps.createSet();
+
+    /** The pending notifications; a value is true if earlier results are invalid. */
+    private Map<TopicPartition, Boolean> changedPartitions = PartitionMaps.createMap();
+
+    private ChangeListener changeListener = (partition, invalidated) -> {};
+    private boolean indexLoaded;
+    private boolean topicCheckScheduled;
+    private long metadataUpdateNanos;
+    /** When the metadata that the translators have applied was requested. */
+    private long metadataRequestNanos;
+
+    public SiteTranslator(
+            Scheduler scheduler,
+            LogReader reader,
+            LeaderEpochs leaderEpochs,
+            SyncStore store,
+            ObservableValue<TopicCatalog> catalog,
+            HeaderCache.Budget headerBudget,
+            ProblemRegistry problems) {
+        this.scheduler = scheduler;
+        this.reader = reader;
+        this.leaderEpochs = leaderEpochs;
+        this.index = store.getIndex();
+        this.catalog = catalog;
+        this.headerBudget = headerBudget;
+        this.problems = problems;
+        metadataUpdateNanos = scheduler.getNanoTime();
+        metadataRequestNanos = metadataUpdateNanos;
+        scheduler.execute(() -> {
+            leaderEpochs.addUpdateListener(this::applyMetadata);
+            scheduler.scheduleRepeatedly(
+                    LOG_START_REFRESH_INTERVAL,
+                    () -> translators.values().forEach(translator -> translator.log.refreshStartOffset()));
+        });
+        catalog.subscribe(scheduler, this::applyCatalog);
+        index.addListener((changedCopies, extendedCopies) -> scheduler.execute(() -> {
+            forEachTranslator(changedCopies, CopyTranslator::loadStoredMap);
+            forEachTranslator(extendedCopies, CopyTranslator::onMapExtended);
+        }));
+        store.runWhenCaughtUp(scheduler, () -> {
+            indexLoaded = true;
+            notifyDeferredPartitions();
+        });
+    }
+
+    @Override
+    public @Nullable OriginPosition toOrigin(TopicPartition partition, long offset, int leaderEpoch) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? null : translator.toOrigin(offset, leaderEpoch);
+    }
+
+    @Override
+    public @Nullable LocalPosition toLocal(TopicPartition partition, OriginPosition position) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? null : translator.toLocal(position);
+    }
+
+    @Override
+    public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
+        if (metadataRequestNanos - nanoTime > 0) {
+            return true;
+        }
+        // Creating the translator includes its topic in the update.
+        if (getTranslator(partition) != null && !topicCheckScheduled) {
+            topicCheckScheduled = true;
+            long gapNanos = Math.min(
+                    TOPIC_CHECK_GAP_NANOS + translators.size() * TOPIC_CHECK_GAP_PER_PARTITION_NANOS,
+                    MAX_TOPIC_CHECK_GAP_NANOS);
+            long delayNanos = metadataUpdateNanos + gapNanos - scheduler.getNanoTime();
+            scheduler.schedule(Duration.ofNanos(Math.max(0, delayNanos)), () -> {
+                topicCheckScheduled = false;
+                leaderEpochs.requestUpdate();
+            });
+        }
+        deferredPartitions.add(partition);
+        return false;
+    }
+
+    @Override
+    public void setChangeListener(ChangeListener listener) {
+        changeListener = listener;
+    }
+
+    private @Nullable PartitionTranslator getTranslator(TopicPartition partition) {
+        PartitionTranslator translator = translators.get(partition);
+        return translator == null ? createTranslator(partition) : translator;
+    }
+
+    private @Nullable PartitionTranslator createTranslator(TopicPartition partition) {
+        TopicCatalog topics = catalog.get();
+        RemoteTopic remoteTopic = topics.remoteTopics().get(partition.topic());
+        Uuid topicId = findTopicId(topics, partition.topic());
+        if (topicId == null || (remoteTopic != null && !indexLoaded)) {
+            deferredPartitions.add(partition);
+            return null;
+        }
+        PartitionReader partitionReader =
+                new PartitionReader(scheduler, reader, new TopicIdPartition(topicId, partition), problems);
+        ChangeListener onChange = this::scheduleNotification;
+        PartitionTranslator translator;
+        if (remoteTopic == null) {
+            translator = new OriginTranslator(partitionReader, leaderEpochs, onChange);
+        } else {
+            CopyId copy = new CopyId(topicId, partition.partition());
+            CopyTranslator copyTranslator = new CopyTranslator(
+                    partitionReader,
+                    leaderEpochs,
+                    headerBudget,
+                    remoteTopic.origin().topicId(),
+                    remoteTopic.adoptedPrefixes().get(partition.partition()),
+                    () -> index.getMap(copy),
+                    onChange);
+            copyTranslators.put(copy, copyTranslator);
+            translator = copyTranslator;
+        }
+        translators.put(partition, translator);
+        if (!translator.log.updateLeaderEpoch()) {
+            leaderEpochs.requestUpdate();
+        }
+        return translator;
+    }
+
+    private void applyMetadata() {
+        metadataRequestNanos = leaderEpochs.getRequestNanos();
+        metadataUpdateNanos = scheduler.getNanoTime();
+        translators.values().forEach(PartitionTranslator::onMetadataUpdate);
+        notifyDeferredPartitions();
+    }
+
+    private void applyCatalog(TopicCatalog topics) {
+        for (PartitionTranslator translator : List.copyOf(translators.values())) {
+            TopicIdPartition partition = translator.getPartition();
+            RemoteTopic remoteTopic = topics.remoteTopics().get(partition.topic());
+            Uuid topicId = findTopicId(topics, partition.topic());
+            boolean roleChanged = (remoteTopic != null) != (translator instanceof CopyTranslator);
+            if (roleChanged || !partition.topicId().equals(topicId)) {
+                translator.reader.cancelOperations();
+                translator.discardDerivedState();
+                translators.remove(partition.topicPartition());
+                copyTranslators.remove(CopyId.of(partition));
+                scheduleNotification(partition.topicPartition(), true);
+            } else if (remoteTopic != null && translator instanceof CopyTranslator copyTranslator) {
+                copyTranslator.setOriginTopicId(remoteTopic.origin().topicId());
+            }
+            if (topicId == null) {
+                leaderEpochs.removeTopic(partition.topic());
+            }
+        }
+        notifyDeferredPartitions();
+    }
+
+    private void forEachTranslator(List<CopyId> copies, Consumer<CopyTranslator> action) {
+        for (CopyId copy : copies) {
+            CopyTranslator translator = copyTranslators.get(copy);
+            if (translator != null) {
+                action.accept(translator);
+            }
+        }
+    }
+
+    private void notifyDeferredPartitions() {
+        deferredPartitions.forEach(partition -> scheduleNotification(partition, false));
+        deferredPartitions.clear();
+    }
+
+    /** The listener runs in its own task, so it may call this translator. */
+    private void scheduleNotification(TopicPartition partition, boolean invalidated) {
+        if (changedPartitions.isEmpty()) {
+            scheduler.execute(() -> {
+                Map<TopicPartition, Boolean> partitions = changedPartitions;
+                changedPartitions = PartitionMaps.createMap();
+                partitions.forEach(changeListener::onChange);
+            });
+        }
+        changedPartitions.merge(partition, invalidated, Boolean::logicalOr);
+    }
+
+    private static @Nullable Uuid findTopicId(TopicCatalog topics, String topic) {
+        RemoteTopic remoteTopic = topics.remoteTopics().get(topic);
+        if (remoteTopic != null) {
+            return remoteTopic.topicId();
+        }
+        OriginTopic originTopic = topics.exportedTopics().get(topic);
+        return originTopic == null ? null : originTopic.topicId();
+    }
+}
