@@ -9,10 +9,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -21,6 +23,8 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddOffsetsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
@@ -30,11 +34,14 @@ import org.apache.kafka.common.requests.InitProducerIdResponse;
 public final class BrokerTransactionClient implements TransactionClient {
     private static final long INITIAL_BACKOFF_MS = 2;
     private static final long MAX_BACKOFF_MS = 100;
-    private static final Set<Errors> PARTITION_RESULTS = EnumSet.of(
+    private static final Set<Errors> RESULT_CODES = EnumSet.of(
             Errors.NONE,
             Errors.OPERATION_NOT_ATTEMPTED,
             Errors.UNKNOWN_TOPIC_OR_PARTITION,
-            Errors.TOPIC_AUTHORIZATION_FAILED);
+            Errors.TOPIC_AUTHORIZATION_FAILED,
+            Errors.TRANSACTIONAL_ID_NOT_FOUND);
+    private static final Set<TransactionState> PREPARED_STATES =
+            EnumSet.of(TransactionState.PREPARE_COMMIT, TransactionState.PREPARE_ABORT);
 
     private final KafkaEventLoop eventLoop;
     private final CoordinatorClient coordinators;
@@ -62,6 +69,21 @@ public final class BrokerTransactionClient implements TransactionClient {
                                 transactionalId,
                                 response.data().producerId(),
                                 response.data().producerEpoch())),
+                        onFailure)
+                .send();
+    }
+
+    @Override
+    public void findPreparedTransaction(
+            String transactionalId,
+            Consumer<Optional<PreparedTransaction>> onResult,
+            Consumer<KafkaException> onFailure) {
+        DescribeTransactionsRequestData data =
+                new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId));
+        new Call<DescribeTransactionsResponse>(
+                        transactionalId,
+                        new DescribeTransactionsRequest.Builder(data),
+                        response -> onResult.accept(parsePreparedTransaction(response)),
                         onFailure)
                 .send();
     }
@@ -126,6 +148,15 @@ public final class BrokerTransactionClient implements TransactionClient {
                 onFailure);
     }
 
+    private static Optional<PreparedTransaction> parsePreparedTransaction(DescribeTransactionsResponse response) {
+        return response.data().transactionStates().stream()
+                .filter(state -> PREPARED_STATES.contains(TransactionState.parse(state.transactionState())))
+                .findFirst()
+                .map(state -> new PreparedTransaction(
+                        new ProducerIdentity(state.transactionalId(), state.producerId(), state.producerEpoch()),
+                        state.transactionStartTimeMs()));
+    }
+
     private static Map<TopicPartition, KafkaException> getRejectedPartitions(AddPartitionsToTxnResponse response) {
         Map<TopicPartition, KafkaException> rejectedPartitions = new HashMap<>();
         response.errors()
@@ -168,7 +199,7 @@ public final class BrokerTransactionClient implements TransactionClient {
 
         private void onResponse(R response) {
             Optional<Errors> error = response.errorCounts().keySet().stream()
-                    .filter(code -> !PARTITION_RESULTS.contains(code))
+                    .filter(code -> !RESULT_CODES.contains(code))
                     .findFirst();
             if (error.isPresent()) {
                 retryOrFail(error.get().exception());

@@ -3,6 +3,7 @@ package io.sitemirror.worker.kafka;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -19,6 +20,12 @@ public interface TransactionClient {
             String transactionalId,
             Duration transactionTimeout,
             Consumer<ProducerIdentity> onSuccess,
+            Consumer<KafkaException> onFailure);
+
+    /** Looks up the prepared transaction of {@code transactionalId}, if it has one (DescribeTransactions). */
+    void findPreparedTransaction(
+            String transactionalId,
+            Consumer<Optional<PreparedTransaction>> onResult,
             Consumer<KafkaException> onFailure);
 
     /**

@@ -4,6 +4,7 @@ import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -37,9 +38,9 @@ public abstract class ForwardingLogReader implements LogReader {
     }
 
     @Override
-    public Cancellable findProducerEpochs(
-            TopicPartition partition, Consumer<Map<Long, Integer>> onResult, Consumer<KafkaException> onError) {
-        return delegate.findProducerEpochs(partition, onResult, onError);
+    public Cancellable findProducerStates(
+            TopicPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError) {
+        return delegate.findProducerStates(partition, onResult, onError);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -40,7 +41,7 @@ public final class SimulatedLog {
 
     private record Entry(LogBatch batch, int baseSequence, int nextSequence, long timestamp) {}
 
-    private static final class ProducerState {
+    private static final class ProducerEntry {
         final ArrayDeque<Entry> recentBatches = new ArrayDeque<>();
         short epoch;
         long lastTimestamp;
@@ -48,7 +49,7 @@ public final class SimulatedLog {
     }
 
     private final List<Entry> entries = new ArrayList<>();
-    private final Map<Long, ProducerState> producers = new HashMap<>();
+    private final Map<Long, ProducerEntry> producers = new HashMap<>();
     private final List<Runnable> waiters = new ArrayList<>();
     private final TreeMap<Integer, Long> epochStarts = new TreeMap<>(Map.of(0, 0L));
     private final Scheduler clock;
@@ -87,7 +88,7 @@ public final class SimulatedLog {
 
     public long getLastStableOffset() {
         long offset = endOffset;
-        for (ProducerState producer : producers.values()) {
+        for (ProducerEntry producer : producers.values()) {
             if (producer.transactionStart >= 0) {
                 offset = Math.min(offset, producer.transactionStart);
             }
@@ -144,7 +145,7 @@ public final class SimulatedLog {
             throw new RecordTooLargeException("The batch exceeds " + maxMessageBytes + " bytes.");
         }
         checkEpoch(batch.producer());
-        ProducerState state = producers.get(batch.producer().producerId());
+        ProducerEntry state = producers.get(batch.producer().producerId());
         if (state != null) {
             int expectedSequence = 0;
             if (state.epoch == batch.producer().epoch()) {
@@ -279,10 +280,16 @@ public final class SimulatedLog {
         return this;
     }
 
-    Map<Long, Integer> getProducerEpochs() {
-        Map<Long, Integer> epochs = new HashMap<>();
-        producers.forEach((producerId, state) -> epochs.put(producerId, (int) state.epoch));
-        return epochs;
+    Map<Long, ProducerState> getProducerStates() {
+        Map<Long, ProducerState> states = new HashMap<>();
+        producers.forEach((producerId, state) -> states.put(
+                producerId,
+                new ProducerState(
+                        state.epoch,
+                        state.recentBatches.isEmpty()
+                                ? 0
+                                : state.recentBatches.getLast().nextSequence())));
+        return states;
     }
 
     boolean isAborted(LogBatch batch) {
@@ -311,7 +318,7 @@ public final class SimulatedLog {
     }
 
     boolean isFenced(ProducerIdentity producer) {
-        ProducerState state = producers.get(producer.producerId());
+        ProducerEntry state = producers.get(producer.producerId());
         return state != null && state.epoch > producer.epoch();
     }
 
@@ -368,7 +375,7 @@ public final class SimulatedLog {
         if (batch.producerId() < 0) {
             return;
         }
-        ProducerState state = producers.computeIfAbsent(batch.producerId(), id -> new ProducerState());
+        ProducerEntry state = producers.computeIfAbsent(batch.producerId(), id -> new ProducerEntry());
         if (state.epoch != batch.producerEpoch()) {
             state.epoch = batch.producerEpoch();
             state.recentBatches.clear();

@@ -7,6 +7,7 @@ import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
@@ -55,9 +56,9 @@ final class SimulatedLogReader implements LogReader {
     }
 
     @Override
-    public Cancellable findProducerEpochs(
-            TopicPartition partition, Consumer<Map<Long, Integer>> onResult, Consumer<KafkaException> onError) {
-        return new Read<>(partition, SimulatedLog::getProducerEpochs, onResult, onError).send();
+    public Cancellable findProducerStates(
+            TopicPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError) {
+        return new Read<>(partition, SimulatedLog::getProducerStates, onResult, onError).send();
     }
 
     @Override

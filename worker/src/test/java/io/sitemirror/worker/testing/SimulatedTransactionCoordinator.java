@@ -1,9 +1,11 @@
 package io.sitemirror.worker.testing;
 
+import io.sitemirror.worker.kafka.PreparedTransaction;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.TransactionClient;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,8 +13,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
@@ -35,10 +39,12 @@ public final class SimulatedTransactionCoordinator {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
 
     private final Map<String, Transaction> transactions = new HashMap<>();
+    private final List<Runnable> droppedMarkers = new ArrayList<>();
     private final SimulatedCluster cluster;
     private long nextProducerId = 1_000;
 
     private double markerLossProbability;
+    private BiPredicate<String, TopicPartition> dropsMarker = (transactionalId, partition) -> false;
     private @Nullable CompletableFuture<Void> nextEndDelivery;
 
     SimulatedTransactionCoordinator(SimulatedCluster cluster) {
@@ -64,6 +70,20 @@ public final class SimulatedTransactionCoordinator {
     /** Sets the probability that a partition is leaderless just when its marker is due. */
     public void setMarkerLossProbability(double probability) {
         markerLossProbability = probability;
+    }
+
+    /**
+     * Selects, by transactional ID and partition, the markers that fail with an error that the coordinator does not
+     * retry. Their transactions stay prepared.
+     */
+    public void setMarkerDropFilter(BiPredicate<String, TopicPartition> filter) {
+        dropsMarker = filter;
+    }
+
+    /** Sends the dropped markers again, as a coordinator does when it loads its transactions. */
+    public void resendDroppedMarkers() {
+        droppedMarkers.forEach(Runnable::run);
+        droppedMarkers.clear();
     }
 
     /** Lets the next EndTxn request time out, and returns the task that delivers it to the coordinator. */
@@ -138,6 +158,10 @@ public final class SimulatedTransactionCoordinator {
             return commit;
         }
 
+        PreparedTransaction describe() {
+            return new PreparedTransaction(producer, (deadlineNanos - timeout.toNanos()) / 1_000_000);
+        }
+
         void checkMarkersWritten() {
             if (pendingMarkerCount > 0) {
                 throw new ConcurrentTransactionsException(pendingMarkerCount + " markers are pending.");
@@ -174,8 +198,9 @@ public final class SimulatedTransactionCoordinator {
                     log.awaitChange(() -> sendMarker(partition, identity, commit));
                     return;
                 }
-                if (health == SimulatedLog.Health.WRITABLE && log.isFenced(identity)) {
-                    // The coordinator abandons the transaction without completing it.
+                if (health == SimulatedLog.Health.WRITABLE
+                        && (log.isFenced(identity) || dropsMarker.test(identity.transactionalId(), partition))) {
+                    droppedMarkers.add(() -> sendMarker(partition, identity, commit));
                     return;
                 }
                 if (health == SimulatedLog.Health.WRITABLE
@@ -207,6 +232,19 @@ public final class SimulatedTransactionCoordinator {
                             .computeIfAbsent(transactionalId, id -> new Transaction(id, 0))
                             .initProducer(timeout),
                     onSuccess,
+                    onFailure);
+        }
+
+        @Override
+        public void findPreparedTransaction(
+                String transactionalId,
+                Consumer<Optional<PreparedTransaction>> onResult,
+                Consumer<KafkaException> onFailure) {
+            sendRequest(
+                    () -> Optional.ofNullable(transactions.get(transactionalId))
+                            .filter(transaction -> transaction.pendingMarkerCount > 0)
+                            .map(Transaction::describe),
+                    onResult,
                     onFailure);
         }
 

@@ -58,8 +58,8 @@ public final class BrokerLogReader implements LogReader {
     }
 
     @Override
-    public Cancellable findProducerEpochs(
-            TopicPartition partition, Consumer<Map<Long, Integer>> onResult, Consumer<KafkaException> onError) {
+    public Cancellable findProducerStates(
+            TopicPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError) {
         return producerLookup.submitQuery(partition, 0, onResult, onError);
     }
 

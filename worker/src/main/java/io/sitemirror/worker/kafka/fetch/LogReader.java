@@ -3,6 +3,7 @@ package io.sitemirror.worker.kafka.fetch;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
@@ -46,9 +47,20 @@ public interface LogReader {
             Consumer<Long> onResult,
             Consumer<KafkaException> onError);
 
-    /** Looks up the epoch of each producer ID whose state the partition has (DescribeProducers). */
-    Cancellable findProducerEpochs(
-            TopicPartition partition, Consumer<Map<Long, Integer>> onResult, Consumer<KafkaException> onError);
+    /** Looks up the partition's producer states by producer ID, as of the leader's log end (DescribeProducers). */
+    Cancellable findProducerStates(
+            TopicPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError);
+
+    /** Looks up only the epochs of {@link #findProducerStates}. */
+    default Cancellable findProducerEpochs(
+            TopicPartition partition, Consumer<Map<Long, Integer>> onResult, Consumer<KafkaException> onError) {
+        return findProducerStates(
+                partition,
+                states ->
+                        onResult.accept(states.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry ->
+                                (int) entry.getValue().epoch()))),
+                onError);
+    }
 
     /**
      * Looks up where {@code leaderEpoch} ends (OffsetsForLeaderEpoch).

@@ -6,13 +6,14 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequest;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
 
 /** DescribeProducers. */
-final class ProducerLookup extends BatchedLookup<Map<Long, Integer>> {
+final class ProducerLookup extends BatchedLookup<Map<Long, ProducerState>> {
     ProducerLookup(FetchContext context, int connectionIndex) {
         super(context, connectionIndex);
     }
@@ -31,17 +32,21 @@ final class ProducerLookup extends BatchedLookup<Map<Long, Integer>> {
     }
 
     @Override
-    Map<TopicPartition, PartitionResult<Map<Long, Integer>>> parseResponse(AbstractResponse response) {
-        Map<TopicPartition, PartitionResult<Map<Long, Integer>>> results = new HashMap<>();
+    Map<TopicPartition, PartitionResult<Map<Long, ProducerState>>> parseResponse(AbstractResponse response) {
+        Map<TopicPartition, PartitionResult<Map<Long, ProducerState>>> results = new HashMap<>();
         for (var topic : ((DescribeProducersResponse) response).data().topics()) {
             for (var partition : topic.partitions()) {
-                Map<Long, Integer> epochs = new HashMap<>();
+                Map<Long, ProducerState> states = new HashMap<>();
                 partition
                         .activeProducers()
-                        .forEach(producer -> epochs.put(producer.producerId(), producer.producerEpoch()));
+                        .forEach(producer -> states.put(
+                                producer.producerId(),
+                                new ProducerState(
+                                        (short) producer.producerEpoch(),
+                                        DefaultRecordBatch.incrementSequence(producer.lastSequence(), 1))));
                 results.put(
                         new TopicPartition(topic.name(), partition.partitionIndex()),
-                        new PartitionResult<>(partition.errorCode(), epochs));
+                        new PartitionResult<>(partition.errorCode(), states));
             }
         }
         return results;

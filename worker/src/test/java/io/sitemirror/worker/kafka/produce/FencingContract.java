@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.TransactionClient;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -54,6 +56,20 @@ abstract class FencingContract {
 
         assertThat(appendRecent(producer, 0)).isEqualTo(1L);
         assertThat(appendRecent(producer, 2)).isEqualTo(4L);
+    }
+
+    @Test
+    void describesNextSequenceOfCurrentEpoch() {
+        ProducerIdentity producer = fencePartition(name);
+        appendRecent(producer, 0);
+        commitMarker(producer);
+        assertThat(findProducerStates())
+                .isEqualTo(Map.of(producer.producerId(), new ProducerState(producer.epoch(), 2)));
+
+        ProducerIdentity successor = fencePartition(name);
+
+        assertThat(findProducerStates())
+                .isEqualTo(Map.of(producer.producerId(), new ProducerState(successor.epoch(), 0)));
     }
 
     @Test
@@ -122,6 +138,11 @@ abstract class FencingContract {
                                         producer, true, () -> result.complete(true), result::completeExceptionally),
                         result::completeExceptionally));
         waitUntil(() -> getEndOffset() > endOffset);
+    }
+
+    private Map<Long, ProducerState> findProducerStates() {
+        return call(result -> clients.reader()
+                .findProducerStates(clients.partition().topicPartition(), result::complete, error -> {}));
     }
 
     private long getEndOffset() {

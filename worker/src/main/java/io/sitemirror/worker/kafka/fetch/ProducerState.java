@@ -1,0 +1,8 @@
+package io.sitemirror.worker.kafka.fetch;
+
+/**
+ * What a partition's leader requires of the next batch of one producer ID.
+ *
+ * @param nextSequence the only base sequence that it accepts with {@code epoch}
+ */
+public record ProducerState(short epoch, int nextSequence) {}
