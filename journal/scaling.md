@@ -136,7 +136,7 @@ Both come from taking "reaches the group coordinator" for "works".
 | Fault | Before | Now |
 |---|---|---|
 | A sink cannot reach one origin worker | Those partitions stall until the path returns | Another origin worker serves them within 10 s (`UnreachableOwnerTest`) |
-| A worker cannot reach a site, or anyone | It keeps its shards, or regains them after an eviction | It gives them up after 23 s (`DirectoryTest`) |
+| A worker cannot reach a site, or anyone | It keeps its shards, or regains them after an eviction | It gives them up after 23 s (`RemoteSiteDiscoveryTest`) |
 
 Checkpoints and leases have only one possible server, so a broken path between exactly two workers still stalls them.
 

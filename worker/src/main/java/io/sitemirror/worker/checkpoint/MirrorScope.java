@@ -4,8 +4,8 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.GroupOwner;
 import io.sitemirror.worker.config.GroupsConfig;
 import io.sitemirror.worker.config.MirrorConfig;
-import io.sitemirror.worker.topic.InternalTopics;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.TopicNames;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -79,7 +79,7 @@ record MirrorScope(
     }
 
     boolean includesGroup(String group) {
-        return !group.startsWith(InternalTopics.PREFIX) && groups.isIncluded(group);
+        return !group.startsWith(TopicNames.INTERNAL_PREFIX) && groups.isIncluded(group);
     }
 
     boolean includesPartition(TopicPartition partition) {

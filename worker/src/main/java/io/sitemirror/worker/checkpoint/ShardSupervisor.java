@@ -5,7 +5,7 @@ import io.sitemirror.worker.checkpoint.session.ShardContext;
 import io.sitemirror.worker.checkpoint.session.ShardId;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.WorkerInfo;
-import io.sitemirror.worker.topic.InternalTopics;
+import io.sitemirror.worker.topic.TopicNames;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -145,7 +145,7 @@ final class ShardSupervisor {
                                 id.getOffsetsPartition().toString(),
                                 "The positions of this partition's groups are not mirrored: " + failure,
                                 "Restore the local brokers. Grant Read on __consumer_offsets, and Read and Write on topics, groups and transactional IDs with the prefix "
-                                        + InternalTopics.PREFIX);
+                                        + TopicNames.INTERNAL_PREFIX);
             }
             context.scheduler().schedule(backoff, this::confirmAndRestart);
         }

@@ -1,11 +1,11 @@
 package io.sitemirror.worker.migration;
 
-import static io.sitemirror.worker.topic.TopicAdmin.getResult;
+import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 
 import io.sitemirror.worker.config.MigrationConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
-import io.sitemirror.worker.topic.TopicAdmin;
-import io.sitemirror.worker.topic.TopicConsumers;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
+import io.sitemirror.worker.topic.admin.TopicConsumers;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.sitemirror.worker.migration;
 
-import static io.sitemirror.worker.topic.TopicAdmin.getResult;
+import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
@@ -8,10 +8,10 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.SiteStatus;
-import io.sitemirror.worker.topic.BackgroundThread;
-import io.sitemirror.worker.topic.InternalTopics;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.admin.BackgroundThread;
+import io.sitemirror.worker.topic.admin.InternalTopics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.migration.TargetCluster.LogOffsets;
 import io.sitemirror.worker.topic.AdoptedPrefix;
-import io.sitemirror.worker.topic.CopyAdopter;
+import io.sitemirror.worker.topic.reconcile.CopyAdopter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

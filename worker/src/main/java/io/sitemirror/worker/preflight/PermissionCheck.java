@@ -3,7 +3,7 @@ package io.sitemirror.worker.preflight;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MigrationConfig;
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.topic.InternalTopics;
+import io.sitemirror.worker.topic.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,7 @@ final class PermissionCheck {
         requireOperations(topics.getOriginTopics(), AclOperation.READ, AclOperation.DESCRIBE_CONFIGS);
 
         requireOperations(findTopics(OFFSETS_TOPIC), AclOperation.READ);
-        requireOwnership(InternalTopics.PREFIX);
+        requireOwnership(TopicNames.INTERNAL_PREFIX);
         for (String origin : topics.config().getOtherSites(topics.site())) {
             String prefix = OriginPartition.getRemoteTopicName(origin, "");
             requireOwnership(prefix);
@@ -46,15 +46,15 @@ final class PermissionCheck {
         }
         requireAuthorized(admin.describeTopics(List.of(OFFSETS_TOPIC)).allTopicNames(), "READ on topic", OFFSETS_TOPIC);
         requireAuthorized(
-                admin.describeTransactions(List.of(InternalTopics.PREFIX + PROBE_NAME))
+                admin.describeTransactions(List.of(TopicNames.INTERNAL_PREFIX + PROBE_NAME))
                         .all(),
                 "WRITE on transactional ID prefix",
-                InternalTopics.PREFIX);
+                TopicNames.INTERNAL_PREFIX);
         requireAuthorized(
-                admin.listConsumerGroupOffsets(InternalTopics.PREFIX + PROBE_NAME)
+                admin.listConsumerGroupOffsets(TopicNames.INTERNAL_PREFIX + PROBE_NAME)
                         .all(),
                 "READ on group prefix",
-                InternalTopics.PREFIX);
+                TopicNames.INTERNAL_PREFIX);
         if (topics.config().groups().isIncluded(PROBE_NAME)) {
             requireAuthorized(admin.listConsumerGroupOffsets(PROBE_NAME).all(), "READ on group", "*");
         }

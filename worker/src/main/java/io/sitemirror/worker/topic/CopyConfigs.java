@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.config.TopicConfig;
 
 /** Derives a copy's topic configs from its origin's. Replication, flushing, throttling and tiering stay site-local. */
-final class CopyConfigs {
+public final class CopyConfigs {
     private static final int MAX_VALUE_LENGTH = 100;
     private static final int MAX_INTERNED_COUNT = 1_000;
     private static final long DEFAULT_MAX_MESSAGE_BYTES = 1_048_588;
@@ -43,7 +43,7 @@ final class CopyConfigs {
     private CopyConfigs() {}
 
     /** Returns the subset of {@code configs} that an origin exports. */
-    static Map<String, String> selectExported(Map<String, String> configs) {
+    public static Map<String, String> selectExported(Map<String, String> configs) {
         Map<String, String> exported = configs.entrySet().stream()
                 .filter(entry -> EXPORTED_NAMES.contains(entry.getKey())
                         && entry.getValue().length() <= MAX_VALUE_LENGTH)
@@ -52,7 +52,7 @@ final class CopyConfigs {
     }
 
     /** Returns a shared instance that equals the immutable map {@code configs}. */
-    static Map<String, String> intern(Map<String, String> configs) {
+    public static Map<String, String> intern(Map<String, String> configs) {
         if (INTERNED.size() > MAX_INTERNED_COUNT) {
             INTERNED.clear();
         }
@@ -60,7 +60,8 @@ final class CopyConfigs {
     }
 
     /** Returns the configs that a copy must have, given its effective {@code currentConfigs} if it exists. */
-    static Map<String, String> computeExpected(Map<String, String> originConfigs, Map<String, String> currentConfigs) {
+    public static Map<String, String> computeExpected(
+            Map<String, String> originConfigs, Map<String, String> currentConfigs) {
         Map<String, String> expected = new HashMap<>(originConfigs);
         expected.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "CreateTime");
         expected.put(TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, Long.toString(Long.MAX_VALUE));
@@ -80,7 +81,7 @@ final class CopyConfigs {
         return expected;
     }
 
-    static int getMaxMessageBytes(Map<String, String> configs) {
+    public static int getMaxMessageBytes(Map<String, String> configs) {
         return (int) getSize(configs, TopicConfig.MAX_MESSAGE_BYTES_CONFIG, DEFAULT_MAX_MESSAGE_BYTES);
     }
 

@@ -9,6 +9,9 @@ import java.util.regex.Pattern;
 
 /** The rules that decide by name whether a topic is mirrored. */
 public final class TopicNames {
+    /** The prefix of every internal topic, group and transactional ID. */
+    public static final String INTERNAL_PREFIX = "__sitemirror.";
+
     private static final int MAX_NAME_LENGTH = 249;
     private static final Pattern LEGAL_NAME = Pattern.compile("[a-zA-Z0-9._-]{1," + MAX_NAME_LENGTH + "}");
     private static final Pattern MIRROR_MAKER_STATE_TOPIC =
@@ -27,7 +30,7 @@ public final class TopicNames {
 
     /** Returns why the topic {@code name} of {@code site} is not mirrored. The origin and the target both apply this. */
     public static Optional<Exclusion> findExclusion(MirrorConfig config, String site, String name) {
-        if (KAFKA_INTERNAL_TOPICS.contains(name) || name.startsWith(InternalTopics.PREFIX)) {
+        if (KAFKA_INTERNAL_TOPICS.contains(name) || name.startsWith(INTERNAL_PREFIX)) {
             return Optional.of(new Exclusion("it is an internal topic", true));
         }
         if (MIRROR_MAKER_STATE_TOPIC.matcher(name).matches()

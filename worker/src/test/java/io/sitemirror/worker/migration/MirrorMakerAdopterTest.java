@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.topic.AdoptedPrefix;
-import io.sitemirror.worker.topic.CopyAdopter.Adopted;
-import io.sitemirror.worker.topic.CopyAdopter.Candidate;
-import io.sitemirror.worker.topic.CopyAdopter.Decision;
-import io.sitemirror.worker.topic.CopyAdopter.Deferred;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.reconcile.CopyAdopter.Adopted;
+import io.sitemirror.worker.topic.reconcile.CopyAdopter.Candidate;
+import io.sitemirror.worker.topic.reconcile.CopyAdopter.Decision;
+import io.sitemirror.worker.topic.reconcile.CopyAdopter.Deferred;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

@@ -2,14 +2,14 @@ package io.sitemirror.worker.checkpoint.session;
 
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.topic.InternalTopics;
+import io.sitemirror.worker.topic.TopicNames;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /** A partition of {@code __consumer_offsets}, which has {@code count} partitions, and the Kafka resources of its owner. */
 public record ShardId(int index, int count) {
-    public static final String STATE_TOPIC = InternalTopics.PREFIX + "checkpoints";
-    private static final String NAME_PREFIX = InternalTopics.PREFIX + "positions.";
+    public static final String STATE_TOPIC = TopicNames.INTERNAL_PREFIX + "checkpoints";
+    private static final String NAME_PREFIX = TopicNames.INTERNAL_PREFIX + "positions.";
 
     public String getTransactionalId() {
         return NAME_PREFIX + index;

@@ -17,8 +17,8 @@ import io.sitemirror.worker.offsetsync.translation.SiteTranslator;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
-import io.sitemirror.worker.topic.InternalTopics;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.admin.InternalTopics;
 import java.time.Duration;
 
 /** A worker's offset syncs: one store and index, shared by its sinks and translators. Thread-safe. */

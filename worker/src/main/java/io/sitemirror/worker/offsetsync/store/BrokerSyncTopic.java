@@ -5,7 +5,7 @@ import io.sitemirror.worker.kafka.produce.AppendListener;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.runtime.Scheduler;
-import io.sitemirror.worker.topic.InternalTopics;
+import io.sitemirror.worker.topic.admin.InternalTopics;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -17,7 +17,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.TestTopics;
-import io.sitemirror.worker.topic.InternalTopics;
+import io.sitemirror.worker.topic.admin.InternalTopics;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

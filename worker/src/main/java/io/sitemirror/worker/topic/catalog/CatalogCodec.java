@@ -1,0 +1,129 @@
+package io.sitemirror.worker.topic.catalog;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.proto.CatalogRecord;
+import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.CopyConfigs;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCodec;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Adoption;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.ClusterBinding;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.ListingComplete;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Site;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+
+/** Converts catalog entries to and from the values of the catalog topic. */
+final class CatalogCodec {
+    private static final int MAX_SHARD_COUNT = 65_536;
+
+    private CatalogCodec() {}
+
+    static byte[] encodeEntry(CatalogEntry entry) {
+        CatalogRecord.Builder message = CatalogRecord.newBuilder();
+        if (entry instanceof Site site) {
+            message.getSiteBuilder()
+                    .setNonce(site.nonce())
+                    .setAlias(site.alias())
+                    .setShardCount(site.shardCount());
+        } else if (entry instanceof ClusterBinding binding) {
+            message.getClusterBindingBuilder().setAlias(binding.alias()).setClusterId(binding.clusterId());
+        } else if (entry instanceof Local local) {
+            message.getLocalBuilder()
+                    .setTopic(TopicCodec.encodeTopic(local.name(), local.topicId(), local.partitionCount()))
+                    .putAllConfigs(local.configs());
+        } else if (entry instanceof Copy copy) {
+            RemoteTopic topic = copy.topic();
+            message.getCopyBuilder()
+                    .setOriginSite(topic.origin().site())
+                    .setOrigin(TopicCodec.encodeTopic(topic.origin()))
+                    .putAllOriginConfigs(topic.origin().configs())
+                    .setTopicId(TopicIds.toProto(topic.topicId()))
+                    .setPartitionCount(topic.partitionCount())
+                    .setMaxMessageBytes(topic.maxMessageBytes())
+                    .setExported(topic.exported());
+        } else if (entry instanceof Adoption adoption) {
+            message.setAdoption(encodeAdoption(adoption));
+        } else if (entry instanceof ImportedAcl acl) {
+            message.getImportedAclBuilder()
+                    .setOriginSite(acl.originSite())
+                    .setRule(TopicCodec.encodeAcl(acl.binding()));
+        } else {
+            message.setListingComplete(true);
+        }
+        return message.build().toByteArray();
+    }
+
+    static CatalogEntry decodeEntry(byte[] value) throws IOException {
+        CatalogRecord message = CatalogRecord.parseFrom(value);
+        return switch (message.getEntryCase()) {
+            case SITE ->
+                new Site(
+                        message.getSite().getNonce(),
+                        message.getSite().getAlias(),
+                        TopicCodec.requireCount("shard_count", message.getSite().getShardCount(), MAX_SHARD_COUNT));
+            case CLUSTER_BINDING ->
+                new ClusterBinding(
+                        message.getClusterBinding().getAlias(),
+                        message.getClusterBinding().getClusterId());
+            case LISTING_COMPLETE -> new ListingComplete();
+            case LOCAL -> {
+                OriginTopic topic = TopicCodec.decodeTopic(
+                        "",
+                        message.getLocal().getTopic(),
+                        CopyConfigs.selectExported(message.getLocal().getConfigsMap()));
+                yield new Local(topic.name(), topic.topicId(), topic.partitionCount(), topic.configs());
+            }
+            case COPY -> {
+                CatalogRecord.Copy copy = message.getCopy();
+                yield Copy.create(
+                        TopicCodec.decodeTopic(
+                                copy.getOriginSite(),
+                                copy.getOrigin(),
+                                CopyConfigs.selectExported(copy.getOriginConfigsMap())),
+                        TopicIds.fromProto(copy.getTopicId()),
+                        copy.getPartitionCount(),
+                        copy.getMaxMessageBytes(),
+                        copy.getExported());
+            }
+            case ADOPTION -> decodeAdoption(message.getAdoption());
+            case IMPORTED_ACL ->
+                new ImportedAcl(
+                        message.getImportedAcl().getOriginSite(),
+                        TopicCodec.decodeAcl(message.getImportedAcl().getRule()));
+            case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
+        };
+    }
+
+    private static CatalogRecord.Adoption encodeAdoption(Adoption adoption) {
+        CatalogRecord.Adoption.Builder message = CatalogRecord.Adoption.newBuilder()
+                .setName(adoption.name())
+                .setTopicId(TopicIds.toProto(adoption.topicId()));
+        adoption.prefixes()
+                .forEach((index, prefix) -> message.setOriginTopicId(
+                                TopicIds.toProto(prefix.originEnd().topicId()))
+                        .addPrefixesBuilder()
+                        .setPartition(index)
+                        .setCopyEndOffset(prefix.copyEndOffset())
+                        .setOriginEndOffset(prefix.originEnd().offset()));
+        return message.build();
+    }
+
+    private static Adoption decodeAdoption(CatalogRecord.Adoption message) {
+        Uuid originTopicId = TopicIds.fromProto(message.getOriginTopicId());
+        Map<Integer, AdoptedPrefix> prefixes = new HashMap<>();
+        for (CatalogRecord.Adoption.Prefix prefix : message.getPrefixesList()) {
+            OriginPosition originEnd =
+                    new OriginPosition(originTopicId, OriginPosition.UNKNOWN_EPOCH, prefix.getOriginEndOffset());
+            prefixes.put(prefix.getPartition(), new AdoptedPrefix(prefix.getCopyEndOffset(), originEnd));
+        }
+        return new Adoption(message.getName(), TopicIds.fromProto(message.getTopicId()), Map.copyOf(prefixes));
+    }
+}

@@ -1,0 +1,113 @@
+package io.sitemirror.worker.topic.catalog;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCodec;
+import java.util.Base64;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclBinding;
+
+/** One record of the catalog topic. A later entry replaces an earlier one with the same key. */
+public sealed interface CatalogEntry {
+    /** The format version, with which every key starts. */
+    String KEY_PREFIX = "v1/";
+
+    String getKey();
+
+    /** A proposal for the cluster's alias and shard count. The first is valid; {@code nonce} prevents its compaction. */
+    record Site(String nonce, String alias, int shardCount) implements CatalogEntry {
+        @Override
+        public String getKey() {
+            return KEY_PREFIX + "site/" + nonce;
+        }
+    }
+
+    /** The cluster ID of another site. */
+    record ClusterBinding(String alias, String clusterId) implements CatalogEntry {
+        @Override
+        public String getKey() {
+            return KEY_PREFIX + "cluster/" + alias;
+        }
+    }
+
+    /** Follows the entries of the first topic listing. */
+    record ListingComplete() implements CatalogEntry {
+        @Override
+        public String getKey() {
+            return KEY_PREFIX + "listed";
+        }
+    }
+
+    /**
+     * A topic of the local cluster.
+     *
+     * @param configs empty if and only if this incarnation was never exported
+     */
+    record Local(String name, Uuid topicId, int partitionCount, Map<String, String> configs) implements CatalogEntry {
+        static String toKey(String name) {
+            return KEY_PREFIX + "topic/" + name;
+        }
+
+        @Override
+        public String getKey() {
+            return toKey(name);
+        }
+    }
+
+    /** Reserves a topic name for a copy. It precedes the topic's creation and is never deleted. */
+    record Copy(RemoteTopic topic) implements CatalogEntry {
+        /** Returns the entry of a copy that may not be written. */
+        public static Copy createReservation(OriginTopic origin, boolean exported) {
+            return create(origin, Uuid.ZERO_UUID, 0, 0, exported);
+        }
+
+        public static Copy create(
+                OriginTopic origin, Uuid topicId, int partitionCount, int maxMessageBytes, boolean exported) {
+            return new Copy(new RemoteTopic(
+                    origin,
+                    OriginPartition.getRemoteTopicName(origin.site(), origin.name()),
+                    topicId,
+                    partitionCount,
+                    maxMessageBytes,
+                    exported));
+        }
+
+        static String toKey(String name) {
+            return KEY_PREFIX + "copy/" + name;
+        }
+
+        boolean isWritable() {
+            return !topic.topicId().equals(Uuid.ZERO_UUID);
+        }
+
+        @Override
+        public String getKey() {
+            return toKey(topic.name());
+        }
+    }
+
+    /** The prefixes, by partition index, that another replicator wrote to the incarnation {@code topicId} of a copy. */
+    record Adoption(String name, Uuid topicId, Map<Integer, AdoptedPrefix> prefixes) implements CatalogEntry {
+        static String toKey(String name) {
+            return KEY_PREFIX + "adoption/" + name;
+        }
+
+        @Override
+        public String getKey() {
+            return toKey(name);
+        }
+    }
+
+    /** Marks an ACL as created by the workers. It precedes the ACL's creation and outlives its deletion. */
+    record ImportedAcl(String originSite, AclBinding binding) implements CatalogEntry {
+        @Override
+        public String getKey() {
+            return KEY_PREFIX + "acl/"
+                    + Base64.getEncoder()
+                            .encodeToString(TopicCodec.encodeAcl(binding).toByteArray());
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.sitemirror.worker.topic.catalog;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.TopicNames;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Adoption;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.ListingComplete;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable snapshot of the catalog topic, with the latest entry of each key. */
+public record CatalogState(Map<String, CatalogEntry> entries) {
+    static final CatalogState EMPTY = new CatalogState(Map.of());
+
+    public <T extends CatalogEntry> List<T> getEntries(Class<T> type) {
+        return entries.values().stream()
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
+    }
+
+    @Nullable
+    public Local getLocal(String name) {
+        return (Local) entries.get(Local.toKey(name));
+    }
+
+    @Nullable
+    public Copy getCopy(String name) {
+        return (Copy) entries.get(Copy.toKey(name));
+    }
+
+    @Nullable
+    public Adoption findAdoption(String name, Uuid topicId) {
+        return entries.get(Adoption.toKey(name)) instanceof Adoption adoption
+                        && adoption.topicId().equals(topicId)
+                ? adoption
+                : null;
+    }
+
+    boolean contains(CatalogEntry entry) {
+        return entry.equals(entries.get(entry.getKey()));
+    }
+
+    /** Decides the role of each topic. A name that was ever reserved for a copy is never exported. */
+    TopicCatalog toCatalog(String site, MirrorConfig config) {
+        if (!contains(new ListingComplete())) {
+            return TopicCatalog.NOT_LOADED;
+        }
+        Map<String, OriginTopic> exportedTopics = new HashMap<>();
+        Map<String, RemoteTopic> remoteTopics = new HashMap<>();
+        Map<String, String> excludedTopics = new HashMap<>();
+        getEntries(Copy.class).stream()
+                .filter(Copy::isWritable)
+                .forEach(copy -> remoteTopics.put(copy.topic().name(), addAdoptedPrefixes(copy.topic())));
+        for (Local topic : getEntries(Local.class)) {
+            if (!remoteTopics.containsKey(topic.name())) {
+                findExclusionReason(site, config, topic)
+                        .ifPresentOrElse(
+                                reason -> excludedTopics.put(topic.name(), reason),
+                                () -> exportedTopics.put(
+                                        topic.name(),
+                                        new OriginTopic(
+                                                site,
+                                                topic.name(),
+                                                topic.topicId(),
+                                                topic.partitionCount(),
+                                                topic.configs())));
+            }
+        }
+        return new TopicCatalog(
+                true,
+                Collections.unmodifiableMap(exportedTopics),
+                Collections.unmodifiableMap(remoteTopics),
+                Collections.unmodifiableMap(excludedTopics));
+    }
+
+    private RemoteTopic addAdoptedPrefixes(RemoteTopic topic) {
+        Adoption adoption = findAdoption(topic.name(), topic.topicId());
+        return adoption == null ? topic : topic.withAdoptedPrefixes(adoption.prefixes());
+    }
+
+    private Optional<String> findExclusionReason(String site, MirrorConfig config, Local topic) {
+        Copy copy = getCopy(topic.name());
+        if (copy != null) {
+            return Optional.of("its name is reserved for a copy from site "
+                    + copy.topic().origin().site());
+        }
+        return TopicNames.findExclusion(config, site, topic.name())
+                .map(TopicNames.Exclusion::reason)
+                .or(() -> topic.configs().isEmpty() ? Optional.of("its configs have not been read") : Optional.empty());
+    }
+}

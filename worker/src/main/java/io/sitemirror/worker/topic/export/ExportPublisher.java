@@ -1,0 +1,128 @@
+package io.sitemirror.worker.topic.export;
+
+import io.netty.buffer.ByteBuf;
+import io.sitemirror.worker.link.Connection;
+import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.proto.AclRule;
+import io.sitemirror.worker.proto.ExportUpdate;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.TopicCodec;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.acl.AclBinding;
+import org.jspecify.annotations.Nullable;
+
+/** The accepting end of the TOPICS service, which sends the local site's exports and then their changes. */
+public final class ExportPublisher {
+    /** Keeps a message below the transport's limit even if each ACL has three strings of Kafka's maximum length. */
+    private static final int MAX_ACLS_PER_MESSAGE = 40;
+
+    private static final int MAX_TOPICS_PER_MESSAGE = 1_000;
+
+    private final Set<Subscriber> subscribers = new LinkedHashSet<>();
+    private @Nullable Function<String, SiteExports> exportsByTarget;
+
+    public ExportPublisher(Transport transport, Executor executor) {
+        transport.listen(Service.TOPICS, executor, Subscriber::new);
+    }
+
+    /** Sends each subscriber the result of {@code newExportsByTarget} for its site. */
+    public void publishExports(Function<String, SiteExports> newExportsByTarget) {
+        exportsByTarget = newExportsByTarget;
+        List.copyOf(subscribers).forEach(Subscriber::onWritable);
+    }
+
+    private static ExportUpdate.Builder encodeTopics(List<OriginTopic> topics) {
+        ExportUpdate.Builder update = ExportUpdate.newBuilder();
+        topics.stream()
+                .collect(Collectors.groupingBy(OriginTopic::configs))
+                .forEach((configs, group) -> update.addChangedTopicsBuilder()
+                        .putAllConfigs(configs)
+                        .addAllTopics(
+                                group.stream().map(TopicCodec::encodeTopic).toList()));
+        return update;
+    }
+
+    private static List<AclRule> encodeDifference(Set<AclBinding> acls, Set<AclBinding> excludedAcls) {
+        return acls.stream()
+                .filter(acl -> !excludedAcls.contains(acl))
+                .map(TopicCodec::encodeAcl)
+                .toList();
+    }
+
+    private final class Subscriber implements ConnectionHandler {
+        private final Connection connection;
+        private @Nullable SiteExports sentExports;
+
+        Subscriber(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onOpen() {
+            subscribers.add(this);
+            onWritable();
+        }
+
+        @Override
+        public void onWritable() {
+            SiteExports next = exportsByTarget == null ? null : exportsByTarget.apply(connection.getPeerSite());
+            if (next == null || next.equals(sentExports) || !connection.isWritable()) {
+                return;
+            }
+            SiteExports previous = sentExports == null ? SiteExports.EMPTY : sentExports;
+            sentExports = next;
+            sendInChunks(
+                    previous.topics().keySet().stream()
+                            .filter(name -> !next.topics().containsKey(name))
+                            .toList(),
+                    MAX_TOPICS_PER_MESSAGE,
+                    names -> ExportUpdate.newBuilder().addAllRemovedTopics(names));
+            sendInChunks(
+                    next.topics().values().stream()
+                            .filter(topic -> !topic.equals(previous.topics().get(topic.name())))
+                            .toList(),
+                    MAX_TOPICS_PER_MESSAGE,
+                    ExportPublisher::encodeTopics);
+            sendInChunks(
+                    encodeDifference(previous.acls(), next.acls()),
+                    MAX_ACLS_PER_MESSAGE,
+                    acls -> ExportUpdate.newBuilder().addAllRemovedAcls(acls));
+            sendInChunks(
+                    encodeDifference(next.acls(), previous.acls()),
+                    MAX_ACLS_PER_MESSAGE,
+                    acls -> ExportUpdate.newBuilder().addAllAddedAcls(acls));
+            connection.send(ExportUpdate.newBuilder()
+                    .setComplete(true)
+                    .setAclsListed(next.aclsListed())
+                    .build());
+        }
+
+        @Override
+        public void onMessage(ByteBuf message) throws IOException {
+            throw new ProtocolException("Site " + connection.getPeerSite() + " sent a message to the TOPICS service");
+        }
+
+        @Override
+        public void onClose(Throwable cause) {
+            subscribers.remove(this);
+        }
+
+        private <T> void sendInChunks(
+                List<T> items, int chunkSize, Function<List<T>, ExportUpdate.Builder> encodeChunk) {
+            for (int start = 0; start < items.size(); start += chunkSize) {
+                connection.send(encodeChunk
+                        .apply(items.subList(start, Math.min(items.size(), start + chunkSize)))
+                        .build());
+            }
+        }
+    }
+}

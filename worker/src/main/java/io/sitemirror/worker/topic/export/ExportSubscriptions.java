@@ -1,0 +1,58 @@
+package io.sitemirror.worker.topic.export;
+
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.link.Connection;
+import io.sitemirror.worker.link.ReconnectingConnection;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** While this worker is the leader, subscribes to the exports of each other site's leader. */
+public final class ExportSubscriptions {
+    private record Subscription(WorkerInfo leader, Connection connection) {}
+
+    private final Map<String, Subscription> subscriptions = new HashMap<>();
+    private final Map<String, SiteExports> exports = new ConcurrentHashMap<>();
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Runnable onChange;
+
+    public ExportSubscriptions(Transport transport, Scheduler scheduler, Runnable onChange) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.onChange = onChange;
+    }
+
+    /** Returns the last received exports by site. Thread-safe. */
+    public Map<String, SiteExports> getExports() {
+        return Map.copyOf(exports);
+    }
+
+    /** Subscribes to exactly the workers in {@code leaders}, which is keyed by site. */
+    public void setLeaders(Map<String, WorkerInfo> leaders) {
+        Map.copyOf(subscriptions).forEach((site, subscription) -> {
+            if (!subscription.leader().equals(leaders.get(site))) {
+                subscription.connection().close();
+                subscriptions.remove(site);
+            }
+        });
+        exports.keySet().retainAll(leaders.keySet());
+        leaders.forEach((site, leader) -> subscriptions.computeIfAbsent(
+                site,
+                unused -> new Subscription(
+                        leader,
+                        new ReconnectingConnection(
+                                transport,
+                                scheduler,
+                                site,
+                                leader::address,
+                                Service.TOPICS,
+                                new ExportReceiver(site, siteExports -> {
+                                    exports.put(site, siteExports);
+                                    onChange.run();
+                                })))));
+    }
+}

@@ -1,0 +1,135 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import io.sitemirror.worker.topic.admin.TopicAdmin;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
+import io.sitemirror.worker.topic.export.SiteExports;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.errors.ApiException;
+
+/**
+ * Imports the other sites' read ACLs. The catalog marks each imported ACL, which is never exported and is deleted when
+ * no site exports it any more. An ACL that an operator created is never deleted.
+ */
+final class AclReconciler {
+    private static final int MAX_CHANGES_PER_CYCLE = 2_000;
+
+    private final ReconcilerContext context;
+    private final Admin admin;
+
+    AclReconciler(ReconcilerContext context, Admin admin) {
+        this.context = context;
+        this.admin = admin;
+    }
+
+    /** Runs one cycle, and returns the ACLs that the local site exports unless they cannot be read. */
+    Optional<Set<AclBinding>> reconcileAcls(Map<String, SiteExports> exports) {
+        Set<AclBinding> existingAcls = new HashSet<>();
+        if (!runRequest(
+                "Describe",
+                () -> existingAcls.addAll(TopicAdmin.getResult(
+                        admin.describeAcls(AclBindingFilter.ANY).values())))) {
+            return Optional.empty();
+        }
+        Map<AclBinding, ImportedAcl> importedAcls = context.store().getState().getEntries(ImportedAcl.class).stream()
+                .collect(Collectors.toMap(ImportedAcl::binding, entry -> entry));
+        Map<AclBinding, ImportedAcl> expectedAcls = new HashMap<>();
+        new TreeMap<>(exports)
+                .forEach((site, siteExports) -> selectExported(
+                                siteExports.acls(), siteExports.topics().keySet())
+                        .flatMap(acl -> AclMapping.mapToTarget(site, acl).stream())
+                        .forEach(acl -> expectedAcls.putIfAbsent(acl, new ImportedAcl(site, acl))));
+        expectedAcls.keySet().removeIf(acl -> existingAcls.contains(acl) && !importedAcls.containsKey(acl));
+        List<ImportedAcl> revokedAcls = importedAcls.values().stream()
+                .filter(entry -> !expectedAcls.containsKey(entry.binding())
+                        && exports.getOrDefault(entry.originSite(), SiteExports.EMPTY)
+                                .aclsListed())
+                .toList();
+        context.store()
+                .updateEntries(
+                        expectedAcls.values(),
+                        revokedAcls.stream()
+                                .filter(entry -> !existingAcls.contains(entry.binding()))
+                                .toList());
+        runRequest(
+                "Alter",
+                () -> applyChanges(
+                        expectedAcls.keySet().stream()
+                                .filter(acl -> !existingAcls.contains(acl))
+                                .toList(),
+                        revokedAcls.stream()
+                                .map(ImportedAcl::binding)
+                                .filter(existingAcls::contains)
+                                .toList()));
+        return Optional.of(selectExported(
+                        existingAcls,
+                        context.store().getCatalog().get().exportedTopics().keySet())
+                .filter(acl -> !importedAcls.containsKey(acl))
+                .collect(Collectors.toSet()));
+    }
+
+    /** Applies all changes that restrict access before any that extends it. */
+    private void applyChanges(List<AclBinding> creations, List<AclBinding> deletions) {
+        List<AclBinding> createdDenials = selectBatch(creations, AclPermissionType.DENY);
+        List<AclBinding> deletedGrants = selectBatch(deletions, AclPermissionType.ALLOW);
+        sendChanges(createdDenials, deletedGrants);
+        if (createdDenials.size() < MAX_CHANGES_PER_CYCLE && deletedGrants.size() < MAX_CHANGES_PER_CYCLE) {
+            sendChanges(
+                    selectBatch(creations, AclPermissionType.ALLOW), selectBatch(deletions, AclPermissionType.DENY));
+        }
+    }
+
+    private void sendChanges(List<AclBinding> creations, List<AclBinding> deletions) {
+        if (!creations.isEmpty()) {
+            TopicAdmin.getResult(admin.createAcls(creations).all());
+        }
+        if (!deletions.isEmpty()) {
+            TopicAdmin.getResult(admin.deleteAcls(
+                            deletions.stream().map(AclBinding::toFilter).toList())
+                    .all());
+        }
+    }
+
+    private static List<AclBinding> selectBatch(List<AclBinding> acls, AclPermissionType permission) {
+        return acls.stream()
+                .filter(acl -> acl.entry().permissionType() == permission)
+                .limit(MAX_CHANGES_PER_CYCLE)
+                .toList();
+    }
+
+    private Stream<AclBinding> selectExported(Set<AclBinding> acls, Set<String> topicNames) {
+        TreeSet<String> sortedNames = new TreeSet<>(topicNames);
+        return acls.stream()
+                .filter(acl -> AclMapping.isExported(
+                        acl, sortedNames, context.config().get().groups()));
+    }
+
+    private boolean runRequest(String aclOperation, Runnable request) {
+        try {
+            request.run();
+            return true;
+        } catch (ApiException e) {
+            context.problems()
+                    .report(
+                            "acl_sync_failed",
+                            context.site(),
+                            aclOperation + " of the cluster's ACLs failed: "
+                                    + e.getClass().getSimpleName() + ".",
+                            "Configure an authorizer and grant the workers " + aclOperation
+                                    + " on the cluster, or turn off replication.sync-acls.");
+            return false;
+        }
+    }
+}

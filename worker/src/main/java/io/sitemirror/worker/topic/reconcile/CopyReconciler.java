@@ -1,0 +1,264 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.topic.CopyConfigs;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicNames;
+import io.sitemirror.worker.topic.catalog.CatalogEntry;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
+import io.sitemirror.worker.topic.catalog.CatalogState;
+import io.sitemirror.worker.topic.export.SiteExports;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates, adopts and updates the local copies of other sites' topics. It never deletes a topic.
+ *
+ * <p>A copy is first reserved and then writable. It is reserved before the topic is created, and writable once the
+ * topic has the expected configs and is known to hold nothing but copied records. It returns to reserved when the
+ * topic is deleted or recreated. Every step is idempotent, so a former leader's late step is corrected a cycle later.
+ */
+final class CopyReconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyReconciler.class);
+
+    /** A controller rejects a request of more than 10,000 metadata records: one per partition and one per config. */
+    private static final int MAX_RECORDS_PER_CREATION = 4_000;
+
+    private static final int CONFIG_RECORDS_PER_TOPIC = 25;
+    private static final long REINSPECTION_INTERVAL_NANOS =
+            Duration.ofSeconds(30).toNanos();
+
+    /** A copy's origin as last known, and whether its records are still mirrored. */
+    private record ExpectedCopy(OriginTopic origin, boolean exported) {}
+
+    private final Map<Uuid, Long> refusalNanos = new HashMap<>();
+    private final ReconcilerContext context;
+    private final TopicConfigCache configCache;
+    private final AdoptionStep adoption;
+
+    CopyReconciler(ReconcilerContext context, CopyAdopter adopter) {
+        this.context = context;
+        adoption = new AdoptionStep(context, adopter);
+        configCache = new TopicConfigCache(context);
+    }
+
+    /** Runs one cycle. The stored origin topics stand in for a site that is absent from {@code exports}. */
+    void reconcileCopies(Map<String, SiteExports> exports) {
+        Map<String, ExpectedCopy> expectedCopies =
+                getExpectedCopies(context.store().getState(), exports);
+        Set<String> deferredNames = adoptCopies(expectedCopies);
+        CatalogState state = context.store().getState();
+        refusalNanos.values().removeIf(nanos -> System.nanoTime() - nanos > REINSPECTION_INTERVAL_NANOS);
+        List<CatalogEntry> entries = new ArrayList<>();
+        Map<String, OriginTopic> missingCopies = new TreeMap<>();
+        Map<String, OriginTopic> existingCopies = new HashMap<>();
+        expectedCopies.forEach((name, expected) -> {
+            Local local = state.getLocal(name);
+            RemoteTopic stored = findWritableCopy(state, name);
+            if (stored == null && deferredNames.contains(name)) {
+                entries.add(Copy.createReservation(expected.origin(), true));
+            } else if (stored != null && !expected.exported()) {
+                entries.add(Copy.create(
+                        expected.origin(), stored.topicId(), stored.partitionCount(), stored.maxMessageBytes(), false));
+            } else if (stored != null
+                    || (expected.exported() && local != null && isAdoptable(local, expected.origin()))) {
+                existingCopies.put(name, expected.origin());
+            } else if (local == null || state.getCopy(name) != null) {
+                entries.add(Copy.createReservation(expected.origin(), expected.exported()));
+                if (local == null && expected.exported()) {
+                    missingCopies.put(name, expected.origin());
+                }
+            }
+        });
+        entries.addAll(updateCopies(state, existingCopies));
+        context.store().updateEntries(entries, List.of());
+        createInBatches(missingCopies);
+    }
+
+    /** Returns the names of the copies that must wait for another replicator. */
+    private Set<String> adoptCopies(Map<String, ExpectedCopy> expectedCopies) {
+        if (!context.config().get().migration().adoptTopics()) {
+            return Set.of();
+        }
+        CatalogState state = context.store().getState();
+        return adoption.adoptCopies(
+                state,
+                expectedCopies.entrySet().stream()
+                        .filter(entry -> entry.getValue().exported() && findWritableCopy(state, entry.getKey()) == null)
+                        .map(entry -> entry.getValue().origin())
+                        .toList());
+    }
+
+    private Map<String, ExpectedCopy> getExpectedCopies(CatalogState state, Map<String, SiteExports> exports) {
+        Map<String, ExpectedCopy> expectedCopies = new HashMap<>();
+        exports.values()
+                .forEach(siteExports -> siteExports.topics().values().stream()
+                        .filter(this::isAccepted)
+                        .forEach(origin -> expectedCopies.put(
+                                OriginPartition.getRemoteTopicName(origin.site(), origin.name()),
+                                new ExpectedCopy(origin, true))));
+        for (Copy copy : state.getEntries(Copy.class)) {
+            OriginTopic origin = copy.topic().origin();
+            expectedCopies.computeIfAbsent(
+                    copy.topic().name(),
+                    name -> new ExpectedCopy(
+                            origin,
+                            copy.topic().exported() && !exports.containsKey(origin.site()) && isAccepted(origin)));
+        }
+        return expectedCopies;
+    }
+
+    private boolean isAccepted(OriginTopic origin) {
+        MirrorConfig config = context.config().get();
+        return config.sites().containsKey(origin.site())
+                && config.hasFlow(origin.site(), context.site(), origin.name())
+                && TopicNames.findExclusion(config, origin.site(), origin.name())
+                        .isEmpty();
+    }
+
+    private static @Nullable RemoteTopic findWritableCopy(CatalogState state, String name) {
+        Local local = state.getLocal(name);
+        Copy copy = state.getCopy(name);
+        return local != null && copy != null && copy.topic().topicId().equals(local.topicId()) ? copy.topic() : null;
+    }
+
+    private boolean isAdoptable(Local local, OriginTopic origin) {
+        // A worker with an older catalog may still serve a topic that was exported, so it must not receive copies.
+        boolean wasExported = !local.configs().isEmpty();
+        if (!wasExported && context.store().getState().findAdoption(local.name(), local.topicId()) != null) {
+            return true;
+        }
+        if (!wasExported && !refusalNanos.containsKey(local.topicId())) {
+            try {
+                if (!context.admin().containsForeignRecords(local.name(), local.partitionCount())) {
+                    return true;
+                }
+                refusalNanos.put(local.topicId(), System.nanoTime());
+            } catch (ApiException e) {
+                context.problems().createFailureHandler("Read").accept(local.name(), e);
+                return false;
+            }
+        }
+        context.problems()
+                .report(
+                        "topic_name_collision",
+                        local.name(),
+                        "Topic " + origin.name() + " of site " + origin.site() + " is not copied to " + context.site()
+                                + ", because the topic with the copy's name "
+                                + (wasExported
+                                        ? "was mirrored as an origin topic."
+                                        : "holds records that SiteMirror did not write."),
+                        "Stop its producers, move its records elsewhere and delete it. If MirrorMaker 2 wrote it, set migration.adopt-topics.");
+        return false;
+    }
+
+    /** Adds partitions and alters configs where necessary, and returns the resulting entries. */
+    private List<CatalogEntry> updateCopies(CatalogState state, Map<String, OriginTopic> origins) {
+        Function<String, Local> getLocal = name -> Objects.requireNonNull(state.getLocal(name));
+        configCache.refreshConfigs(origins.keySet().stream()
+                .collect(Collectors.toMap(
+                        name -> name, name -> getLocal.apply(name).topicId())));
+        Map<String, Integer> messageLimits = updateConfigs(origins);
+        Map<String, Integer> partitionCounts = new HashMap<>();
+        origins.forEach((name, origin) -> {
+            if (getLocal.apply(name).partitionCount() < origin.partitionCount()) {
+                partitionCounts.put(name, origin.partitionCount());
+            }
+        });
+        Set<String> extendedNames = context.admin()
+                .createPartitions(partitionCounts, context.problems().createFailureHandler("Alter"));
+        List<CatalogEntry> entries = new ArrayList<>();
+        origins.forEach((name, origin) -> {
+            Local local = getLocal.apply(name);
+            if (extendedNames.contains(name)) {
+                local = new Local(name, local.topicId(), origin.partitionCount(), local.configs());
+                entries.add(local);
+            }
+            RemoteTopic stored = findWritableCopy(state, name);
+            if (messageLimits.containsKey(name)) {
+                entries.add(
+                        Copy.create(origin, local.topicId(), local.partitionCount(), messageLimits.get(name), true));
+            } else if (stored != null) {
+                entries.add(
+                        Copy.create(origin, local.topicId(), local.partitionCount(), stored.maxMessageBytes(), true));
+            } else {
+                entries.add(Copy.createReservation(origin, true));
+            }
+        });
+        return entries;
+    }
+
+    /** Returns {@code max.message.bytes} of each copy that has the expected configs afterwards. */
+    private Map<String, Integer> updateConfigs(Map<String, OriginTopic> origins) {
+        Map<String, Integer> messageLimits = new HashMap<>();
+        Map<String, Map<String, String>> changes = new HashMap<>();
+        origins.forEach((name, origin) -> {
+            Map<String, String> current = configCache.getConfigs(name);
+            if (!current.isEmpty()) {
+                Map<String, String> expected = CopyConfigs.computeExpected(origin.configs(), current);
+                messageLimits.put(name, CopyConfigs.getMaxMessageBytes(expected));
+                if (!current.entrySet().containsAll(expected.entrySet())) {
+                    changes.put(name, expected);
+                }
+            }
+        });
+        Set<String> alteredNames =
+                context.admin().alterConfigs(changes, context.problems().createFailureHandler("AlterConfigs"));
+        alteredNames.forEach(configCache::invalidateConfigs);
+        messageLimits.keySet().removeIf(name -> changes.containsKey(name) && !alteredNames.contains(name));
+        return messageLimits;
+    }
+
+    private void createInBatches(Map<String, OriginTopic> origins) {
+        Map<String, OriginTopic> batch = new TreeMap<>();
+        int batchRecordCount = 0;
+        for (Map.Entry<String, OriginTopic> entry : origins.entrySet()) {
+            int recordCount = entry.getValue().partitionCount() + CONFIG_RECORDS_PER_TOPIC;
+            if (batchRecordCount + recordCount > MAX_RECORDS_PER_CREATION) {
+                createCopies(batch);
+                batch.clear();
+                batchRecordCount = 0;
+            }
+            batch.put(entry.getKey(), entry.getValue());
+            batchRecordCount += recordCount;
+        }
+        createCopies(batch);
+    }
+
+    private void createCopies(Map<String, OriginTopic> origins) {
+        if (origins.isEmpty()) {
+            return;
+        }
+        List<CatalogEntry> entries = new ArrayList<>();
+        context.admin()
+                .createCopies(
+                        origins,
+                        context.config().get().replication().factor(),
+                        context.problems().createFailureHandler("Create"))
+                .forEach((name, topicId) -> {
+                    OriginTopic origin = Objects.requireNonNull(origins.get(name));
+                    LOG.info("Created topic {} with {} partitions", name, origin.partitionCount());
+                    int maxMessageBytes =
+                            CopyConfigs.getMaxMessageBytes(CopyConfigs.computeExpected(origin.configs(), Map.of()));
+                    entries.add(new Local(name, topicId, origin.partitionCount(), Map.of()));
+                    entries.add(Copy.create(origin, topicId, origin.partitionCount(), maxMessageBytes, true));
+                });
+        context.store().updateEntries(entries, List.of());
+    }
+}

@@ -1,0 +1,14 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
+import io.sitemirror.worker.topic.catalog.CatalogStore;
+
+/** What the steps of a reconciliation cycle share. */
+record ReconcilerContext(
+        String site,
+        ObservableValue<MirrorConfig> config,
+        TopicAdmin admin,
+        CatalogStore store,
+        CycleProblems problems) {}

@@ -1,0 +1,153 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import io.sitemirror.worker.kafka.metadata.TopicLister.ListedTopic;
+import io.sitemirror.worker.topic.CopyConfigs;
+import io.sitemirror.worker.topic.TopicNames;
+import io.sitemirror.worker.topic.TopicNames.Exclusion;
+import io.sitemirror.worker.topic.catalog.CatalogEntry;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.ListingComplete;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
+import io.sitemirror.worker.topic.catalog.CatalogState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the catalog's entries of local topics equal to the cluster's topics.
+ *
+ * <p>A listing comes from any broker and may be stale. Partition counts therefore only increase, and a missing or
+ * recreated topic counts only if a later listing confirms it.
+ */
+final class TopicDiscovery {
+    private static final Logger LOG = LoggerFactory.getLogger(TopicDiscovery.class);
+    private static final long CONFIRMATION_DELAY_NANOS = Duration.ofMillis(900).toNanos();
+
+    private final ReconcilerContext context;
+    private final TopicConfigCache configCache;
+    private Map<Uuid, Long> firstMissNanos = Map.of();
+
+    TopicDiscovery(ReconcilerContext context) {
+        this.context = context;
+        configCache = new TopicConfigCache(context);
+    }
+
+    void applyListing(Map<String, ListedTopic> listing) {
+        CatalogState state = context.store().getState();
+        Map<String, ListedTopic> topics = new HashMap<>(listing);
+        List<Local> deletions = mergeStoredTopics(state, topics);
+        Map<String, Uuid> exportableIds = new HashMap<>();
+        for (ListedTopic topic : topics.values()) {
+            if (state.getCopy(topic.name()) == null) {
+                findExclusion(topic.name())
+                        .ifPresentOrElse(
+                                exclusion -> reportExclusion(topic.name(), exclusion),
+                                () -> exportableIds.put(topic.name(), topic.topicId()));
+            }
+        }
+        configCache.refreshConfigs(exportableIds);
+        IdentityHashMap<Map<String, String>, Map<String, String>> exportedConfigs = new IdentityHashMap<>();
+        List<CatalogEntry> entries = new ArrayList<>();
+        for (ListedTopic topic : topics.values()) {
+            Map<String, String> configs =
+                    exportedConfigs.computeIfAbsent(configCache.getConfigs(topic.name()), CopyConfigs::selectExported);
+            int partitionCount = topic.partitionCount();
+            Local stored = state.getLocal(topic.name());
+            if (stored != null && stored.topicId().equals(topic.topicId())) {
+                partitionCount = Math.max(partitionCount, stored.partitionCount());
+                configs = configs.isEmpty() ? stored.configs() : configs;
+            }
+            entries.add(new Local(topic.name(), topic.topicId(), partitionCount, configs));
+        }
+        entries.add(new ListingComplete());
+        context.store().updateEntries(entries, deletions);
+    }
+
+    /** Puts the stored topics whose absence is unconfirmed into {@code topics}, and returns the deleted ones. */
+    private List<Local> mergeStoredTopics(CatalogState state, Map<String, ListedTopic> topics) {
+        List<Local> missingTopics = state.getEntries(Local.class).stream()
+                .filter(stored -> !topics.containsKey(stored.name())
+                        || !topics.get(stored.name()).topicId().equals(stored.topicId()))
+                .toList();
+        Set<String> hiddenNames = findHiddenTopics(
+                missingTopics.stream()
+                        .map(Local::name)
+                        .filter(name -> !topics.containsKey(name))
+                        .toList(),
+                state);
+        long nowNanos = System.nanoTime();
+        Map<Uuid, Long> missNanos = new HashMap<>();
+        List<Local> deletions = new ArrayList<>();
+        for (Local stored : missingTopics) {
+            long firstNanos = firstMissNanos.getOrDefault(stored.topicId(), nowNanos);
+            missNanos.put(stored.topicId(), firstNanos);
+            if (nowNanos - firstNanos < CONFIRMATION_DELAY_NANOS || hiddenNames.contains(stored.name())) {
+                topics.put(stored.name(), new ListedTopic(stored.name(), stored.topicId(), stored.partitionCount()));
+            } else if (topics.containsKey(stored.name())) {
+                LOG.info("Topic {} was recreated; its ID was {}", stored.name(), stored.topicId());
+            } else {
+                LOG.info("Topic {} was deleted", stored.name());
+                deletions.add(stored);
+            }
+        }
+        firstMissNanos = missNanos;
+        return deletions;
+    }
+
+    /** Returns those of {@code unlistedNames} that may exist nevertheless. */
+    private Set<String> findHiddenTopics(List<String> unlistedNames, CatalogState state) {
+        Set<String> hiddenNames = new HashSet<>();
+        BiConsumer<String, KafkaException> onFailure = (name, failure) -> {
+            if (failure instanceof AuthorizationException
+                    || failure instanceof TopicExistsException
+                    || failure instanceof TimeoutException) {
+                hiddenNames.add(name);
+            }
+        };
+        // A listing silently omits the topics that the worker may not describe, whereas DescribeConfigs fails for them.
+        context.admin()
+                .describeConfigs(
+                        unlistedNames.stream()
+                                .filter(name -> state.getCopy(name) == null
+                                        && findExclusion(name).isEmpty())
+                                .toList(),
+                        onFailure);
+        // A broker that is creating thousands of logs lists a new copy many seconds after its creation.
+        context.admin()
+                .validateCreation(
+                        unlistedNames.stream()
+                                .filter(name -> state.getCopy(name) != null)
+                                .toList(),
+                        onFailure);
+        return hiddenNames;
+    }
+
+    private Optional<Exclusion> findExclusion(String name) {
+        return TopicNames.findExclusion(context.config().get(), context.site(), name);
+    }
+
+    private void reportExclusion(String name, Exclusion exclusion) {
+        if (!exclusion.intended()) {
+            context.problems()
+                    .report(
+                            "topic_not_mirrored",
+                            name,
+                            "The topic of site " + context.site() + " is not mirrored, because " + exclusion.reason()
+                                    + ".",
+                            "Use another topic name, or add this one to topics.exclude.");
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.metadata.TopicLister;
+import io.sitemirror.worker.kafka.metadata.TopicLister.ListedTopic;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.admin.BackgroundThread;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
+import io.sitemirror.worker.topic.catalog.CatalogStore;
+import io.sitemirror.worker.topic.export.ExportPublisher;
+import io.sitemirror.worker.topic.export.ExportSubscriptions;
+import io.sitemirror.worker.topic.export.SiteExports;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.errors.InterruptException;
+
+/**
+ * Exchanges topic lists with the other sites on an event loop. While this worker is the leader, a second thread
+ * repeats the reconciliation cycle: list the local topics, then update the copies and the ACLs.
+ */
+public final class TopicManager implements AutoCloseable {
+    private static final long MIN_CYCLE_INTERVAL_MS = 1_000;
+    private static final long MAX_CYCLE_INTERVAL_MS = 3_000;
+
+    /** The cost of a listing is proportional to the partition count, so large clusters are listed less often. */
+    private static final long LISTED_PARTITIONS_PER_MS = 30;
+
+    private final BackgroundThread reconcilerThread = new BackgroundThread("topic-reconciler");
+    private final Semaphore cycleRequests = new Semaphore(0);
+    private final ReconcilerContext context;
+    private final Membership membership;
+    private final KafkaEventLoop eventLoop;
+    private final ExportPublisher publisher;
+    private final ExportSubscriptions subscriptions;
+    private final TopicDiscovery discovery;
+    private final CopyReconciler copyReconciler;
+    private final AclReconciler aclReconciler;
+    private final List<Cancellable> observers = new ArrayList<>();
+    private volatile Optional<Set<AclBinding>> exportedAcls = Optional.empty();
+    private long cycleIntervalMs = MIN_CYCLE_INTERVAL_MS;
+
+    private TopicManager(
+            ReconcilerContext context,
+            KafkaEventLoop eventLoop,
+            Admin admin,
+            Transport transport,
+            Membership membership,
+            CopyAdopter adopter) {
+        this.context = context;
+        this.eventLoop = eventLoop;
+        this.membership = membership;
+        publisher = new ExportPublisher(transport, eventLoop);
+        subscriptions = new ExportSubscriptions(transport, eventLoop, cycleRequests::release);
+        discovery = new TopicDiscovery(context);
+        copyReconciler = new CopyReconciler(context, adopter);
+        aclReconciler = new AclReconciler(context, admin);
+    }
+
+    /** Starts both threads. The results appear in the catalog of every worker's {@link CatalogStore}. */
+    public static TopicManager start(
+            String site,
+            ObservableValue<MirrorConfig> config,
+            KafkaClients clients,
+            Admin admin,
+            Transport transport,
+            Membership membership,
+            CatalogStore store,
+            CopyAdopter adopter,
+            ProblemRegistry problems) {
+        ReconcilerContext context = new ReconcilerContext(
+                site, config, new TopicAdmin(admin, clients), store, new CycleProblems(site, problems));
+        TopicManager manager =
+                new TopicManager(context, clients.startEventLoop("topics"), admin, transport, membership, adopter);
+        manager.observers.add(store.getCatalog().subscribe(manager.eventLoop, catalog -> manager.publishExports()));
+        manager.observers.add(config.subscribe(manager.eventLoop, unused -> manager.publishExports()));
+        manager.observers.add(membership.getAssignments().subscribe(manager.eventLoop, manager::onAssignments));
+        manager.reconcilerThread.start(manager::runCycle, manager::reportFailure);
+        return manager;
+    }
+
+    @Override
+    public void close() {
+        observers.forEach(Cancellable::cancel);
+        reconcilerThread.close();
+        eventLoop.execute(() -> subscriptions.setLeaders(Map.of()));
+        eventLoop.close();
+    }
+
+    private void publishExports() {
+        TopicCatalog catalog = context.store().getCatalog().get();
+        Optional<Set<AclBinding>> acls = exportedAcls;
+        if (catalog.loaded()) {
+            MirrorConfig config = context.config().get();
+            publisher.publishExports(target -> {
+                Map<String, OriginTopic> topics = new HashMap<>(catalog.exportedTopics());
+                topics.keySet().removeIf(name -> !config.hasFlow(context.site(), target, name));
+                return new SiteExports(topics, acls.orElse(Set.of()), acls.isPresent());
+            });
+        }
+    }
+
+    private void onAssignments(Map<String, SiteAssignment> assignments) {
+        Map<String, WorkerInfo> leaders = new HashMap<>();
+        if (isLeader()) {
+            assignments.forEach((site, assignment) -> leaders.put(site, assignment.leader()));
+            leaders.remove(context.site());
+        }
+        subscriptions.setLeaders(leaders);
+        cycleRequests.release();
+    }
+
+    private boolean isLeader() {
+        return membership.isLeaderOf(context.site());
+    }
+
+    private void runCycle() {
+        waitForNextCycle();
+        if (isLeader()) {
+            Map<String, ListedTopic> listing = TopicAdmin.getResult(new TopicLister(eventLoop).listTopics());
+            long partitionCount = listing.values().stream()
+                    .mapToLong(ListedTopic::partitionCount)
+                    .sum();
+            cycleIntervalMs = Math.max(
+                    MIN_CYCLE_INTERVAL_MS, Math.min(MAX_CYCLE_INTERVAL_MS, partitionCount / LISTED_PARTITIONS_PER_MS));
+            discovery.applyListing(listing);
+        }
+        if (isLeader()) {
+            copyReconciler.reconcileCopies(subscriptions.getExports());
+        }
+        Optional<Set<AclBinding>> acls =
+                isLeader() && context.config().get().replication().syncAcls()
+                        ? aclReconciler.reconcileAcls(subscriptions.getExports())
+                        : Optional.empty();
+        if (!acls.equals(exportedAcls)) {
+            exportedAcls = acls;
+            eventLoop.execute(this::publishExports);
+        }
+        context.problems().finishCycle();
+    }
+
+    private void waitForNextCycle() {
+        try {
+            if (cycleRequests.tryAcquire(cycleIntervalMs, TimeUnit.MILLISECONDS)) {
+                cycleRequests.drainPermits();
+            }
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
+    }
+
+    private void reportFailure(KafkaException failure) {
+        context.problems()
+                .report(
+                        "topic_reconciliation_failed",
+                        context.site(),
+                        "New topics, partitions and configs are not mirrored: " + failure,
+                        "Check the brokers and the workers' permissions; the operation is retried.");
+    }
+}

@@ -1,0 +1,47 @@
+package io.sitemirror.worker.topic.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.testing.DecoderFuzzer;
+import io.sitemirror.worker.testing.TestTopics;
+import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.OriginTopic;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
+
+class CatalogCodecTest {
+    private static final OriginTopic ORDERS = new OriginTopic(
+            "north", "orders", new Uuid(1, 2), 12, Map.of("max.message.bytes", "2147483647", "segment.bytes", "14"));
+    private static final AclBinding ACL =
+            TestTopics.createAcl(ResourceType.TOPIC, "*", "app", AclPermissionType.ALLOW, AclOperation.ALL);
+
+    @Test
+    void catalogEntriesSurviveARoundTripAndMutation() throws IOException {
+        for (CatalogEntry entry : List.of(
+                new CatalogEntry.Site("nonce", "north", 32),
+                new CatalogEntry.ClusterBinding("east", "cluster"),
+                new CatalogEntry.ListingComplete(),
+                new CatalogEntry.Adoption(
+                        "north.orders",
+                        new Uuid(3, 4),
+                        Map.of(2, new AdoptedPrefix(7, new OriginPosition(ORDERS.topicId(), -1, 9)))),
+                new CatalogEntry.Local("orders", ORDERS.topicId(), 12, ORDERS.configs()),
+                CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true),
+                new CatalogEntry.ImportedAcl("north", ACL))) {
+            assertThat(CatalogCodec.decodeEntry(CatalogCodec.encodeEntry(entry)))
+                    .isEqualTo(entry);
+            DecoderFuzzer.fuzzDecoder(
+                    CatalogCodec.encodeEntry(entry),
+                    input ->
+                            assertThat(CatalogCodec.decodeEntry(input).getKey()).startsWith("v1/"));
+        }
+    }
+}

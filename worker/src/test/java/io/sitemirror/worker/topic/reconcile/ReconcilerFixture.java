@@ -1,0 +1,127 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.metadata.TopicLister;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.testing.TestTopics;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.admin.InternalTopics;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
+import io.sitemirror.worker.topic.catalog.CatalogStore;
+import io.sitemirror.worker.topic.export.SiteExports;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** One broker with an authorizer as the site {@code harbor}, whose reconciliation cycles the test runs itself. */
+final class ReconcilerFixture implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    final ObservableValue<MirrorConfig> config = new ObservableValue<>(TestConfigs.createThreeSites(""));
+    final ProblemRegistry problems = new ProblemRegistry();
+    final Map<String, SiteExports> exports = new HashMap<>();
+    private final EmbeddedKafka kafka = new EmbeddedKafka(
+            1,
+            Map.of(
+                    "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+                    "allow.everyone.if.no.acl.found", "true",
+                    "log.message.timestamp.type", "LogAppendTime",
+                    "log.message.timestamp.before.max.ms", "60000"));
+    private final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
+    final Admin admin = kafka.createAdmin();
+    private final InternalTopics internalTopics = new InternalTopics(admin, config, problems);
+    final CatalogStore store = startStore("harbor", config);
+    private final KafkaEventLoop eventLoop = clients.startEventLoop("lister");
+    private final ReconcilerContext context = new ReconcilerContext(
+            "harbor", config, new TopicAdmin(admin, clients), store, new CycleProblems("harbor", problems));
+    private final TopicDiscovery discovery = new TopicDiscovery(context);
+    private final CopyReconciler copyReconciler = new CopyReconciler(context, (site, candidates) -> Map.of());
+    Set<String> unlistedTopics = Set.of();
+    Set<AclBinding> exportedAcls = Set.of();
+
+    ReconcilerFixture() {
+        assertThat(store.getIdentity()).succeedsWithin(TIMEOUT);
+    }
+
+    CatalogStore startStore(String site, ObservableValue<MirrorConfig> storeConfig) {
+        return CatalogStore.start(site, storeConfig, clients, admin, internalTopics, problems);
+    }
+
+    void runCyclesUntil(Runnable assertions) {
+        await().atMost(TIMEOUT)
+                .pollInSameThread()
+                .pollInterval(Duration.ofMillis(20))
+                .untilAsserted(() -> {
+                    Map<String, TopicLister.ListedTopic> listing = new HashMap<>(
+                            new TopicLister(eventLoop).listTopics().join());
+                    listing.keySet().removeAll(unlistedTopics);
+                    discovery.applyListing(listing);
+                    copyReconciler.reconcileCopies(exports);
+                    exportedAcls = new AclReconciler(context, admin)
+                            .reconcileAcls(exports)
+                            .orElseThrow();
+                    context.problems().finishCycle();
+                    assertions.run();
+                });
+    }
+
+    TopicCatalog getCatalog() {
+        return store.getCatalog().get();
+    }
+
+    List<Problem> findProblems(String subject) {
+        return problems.getProblems().stream()
+                .filter(problem -> problem.subject().equals(subject))
+                .toList();
+    }
+
+    Uuid createTopic(String name, int partitionCount) {
+        return TestTopics.createTopic(admin, name, partitionCount).topicId();
+    }
+
+    void deleteTopic(String name) {
+        TopicAdmin.getResult(admin.deleteTopics(List.of(name)).all());
+    }
+
+    Map<String, String> describeConfigs(String name) {
+        return context.admin()
+                .describeConfigs(List.of(name), (topic, failure) -> {})
+                .getOrDefault(name, Map.of());
+    }
+
+    void produceRecord(String topic, String headerKey) {
+        try (KafkaProducer<String, String> producer =
+                new KafkaProducer<>(kafka.getClientProperties(), new StringSerializer(), new StringSerializer())) {
+            ProducerRecord<String, String> record = new ProducerRecord<>(topic, "value");
+            record.headers().add(headerKey, new OriginHeader(Uuid.randomUuid(), 0, 0).encode());
+            TopicAdmin.getResult(producer.send(record));
+        }
+    }
+
+    @Override
+    public void close() throws Exception {
+        store.close();
+        internalTopics.close();
+        eventLoop.close();
+        admin.close();
+        kafka.close();
+    }
+}

@@ -1,0 +1,261 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import static io.sitemirror.worker.testing.TestTopics.createAcl;
+import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
+import static io.sitemirror.worker.topic.reconcile.ReconcilerFixture.TIMEOUT;
+import static org.apache.kafka.common.acl.AclPermissionType.ALLOW;
+import static org.apache.kafka.common.acl.AclPermissionType.DENY;
+import static org.apache.kafka.common.resource.ResourceType.GROUP;
+import static org.apache.kafka.common.resource.ResourceType.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.catalog.CatalogEntry;
+import io.sitemirror.worker.topic.catalog.CatalogLog;
+import io.sitemirror.worker.topic.catalog.CatalogStore;
+import io.sitemirror.worker.topic.export.SiteExports;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class TopicReconciliationIT {
+    private final ReconcilerFixture harbor = new ReconcilerFixture();
+
+    @AfterAll
+    void stopBroker() throws Exception {
+        harbor.close();
+    }
+
+    @Test
+    void exportsALocalTopicWithBrokerDefaultsAndFollowsItsRecreation() {
+        harbor.createTopic("scans", 2);
+        harbor.runCyclesUntil(() -> assertThat(harbor.getCatalog().exportedTopics())
+                .hasEntrySatisfying(
+                        "scans",
+                        topic -> assertThat(topic.configs())
+                                .containsEntry("message.timestamp.type", "LogAppendTime")
+                                .doesNotContainKey("min.insync.replicas")));
+
+        harbor.deleteTopic("scans");
+        Uuid topicId = harbor.createTopic("scans", 1);
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics().get("scans"))
+                        .isNotNull()
+                        .returns(topicId, OriginTopic::topicId)
+                        .returns(1, OriginTopic::partitionCount));
+    }
+
+    @Test
+    void createsACopyThatFollowsPartitionsAndConfigs() {
+        exportTopic("orders", 3, Map.of("cleanup.policy", "compact", "max.message.bytes", "8000000"));
+        assertThat(waitForCopy("north.orders", 3).maxMessageBytes()).isEqualTo(9_001_024);
+
+        exportTopic("orders", 5, Map.of("retention.ms", "1234", "max.message.bytes", "1000"));
+        assertThat(waitForCopy("north.orders", 5).maxMessageBytes()).isEqualTo(9_001_024);
+        harbor.runCyclesUntil(() -> assertThat(harbor.describeConfigs("north.orders"))
+                .containsAllEntriesOf(Map.of(
+                        "cleanup.policy",
+                        "compact",
+                        "retention.ms",
+                        "1234",
+                        "message.timestamp.type",
+                        "CreateTime",
+                        "message.timestamp.after.max.ms",
+                        Long.toString(Long.MAX_VALUE),
+                        "message.timestamp.before.max.ms",
+                        Long.toString(Long.MAX_VALUE))));
+    }
+
+    @Test
+    void adoptsATopicThatIsEmptyOrHoldsCopiedRecords() {
+        Uuid topicId = harbor.createTopic("north.adopted", 2);
+        harbor.produceRecord("north.adopted", OriginHeader.KEY);
+        exportTopic("adopted", 4, Map.of());
+
+        assertThat(waitForCopy("north.adopted", 4).topicId()).isEqualTo(topicId);
+        harbor.runCyclesUntil(() -> assertThat(harbor.describeConfigs("north.adopted"))
+                .containsEntry("message.timestamp.type", "CreateTime"));
+    }
+
+    @Test
+    void refusesATopicWithForeignRecordsUntilItIsDeleted() {
+        harbor.produceRecord("north.taken", "application");
+        exportTopic("taken", 2, Map.of("retention.ms", "1"));
+        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.taken"))
+                .extracting(Problem::kind)
+                .contains("topic_name_collision"));
+        assertThat(harbor.getCatalog().excludedTopics()).containsKey("north.taken");
+        assertThat(harbor.describeConfigs("north.taken")).containsEntry("retention.ms", "604800000");
+
+        harbor.deleteTopic("north.taken");
+        waitForCopy("north.taken", 2);
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.findProblems("north.taken")).isEmpty());
+    }
+
+    @Test
+    void recreatesADeletedCopyWhileItsOriginIsUnreachableAndKeepsItAfterTheOriginIsDeleted() {
+        exportTopic("billing", 1, Map.of());
+        Uuid firstTopicId = waitForCopy("north.billing", 1).topicId();
+        harbor.exports.clear();
+        harbor.deleteTopic("north.billing");
+        harbor.runCyclesUntil(
+                () -> assertThat(getCopy("north.billing").topicId()).isNotEqualTo(firstTopicId));
+
+        harbor.exports.put("north", SiteExports.EMPTY);
+        harbor.runCyclesUntil(() -> {
+            assertThat(getCopy("north.billing").exported()).isFalse();
+            assertThat(harbor.describeConfigs("north.billing")).isNotEmpty();
+        });
+    }
+
+    @Test
+    void keepsACopyThatALaggingBrokerDoesNotList() {
+        exportTopic("lagging", 1, Map.of());
+        RemoteTopic copy = waitForCopy("north.lagging", 1);
+        harbor.createTopic("reference", 1);
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("reference"));
+
+        harbor.unlistedTopics = Set.of("north.lagging", "reference");
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).doesNotContainKey("reference"));
+        assertThat(getCopy("north.lagging")).isEqualTo(copy);
+    }
+
+    @Test
+    void reservesTheNameBeforeCreationAndRetriesADeniedCreation() {
+        AclBinding denial = createAcl(TOPIC, "north.denied", "ANONYMOUS", DENY, AclOperation.ALL);
+        storeAcl(denial);
+        exportTopic("denied", 1, Map.of());
+        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.denied"))
+                .anyMatch(problem -> problem.fix().contains("Grant the workers Create")));
+        assertThat(harbor.store.getState().getCopy("north.denied")).isNotNull();
+        assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.denied");
+
+        getResult(harbor.admin.deleteAcls(List.of(denial.toFilter())).all());
+        waitForCopy("north.denied", 1);
+    }
+
+    @Test
+    void reportsARevokedPermissionInsteadOfADeletion() {
+        harbor.createTopic("secret", 1);
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("secret"));
+        storeAcl(createAcl(TOPIC, "secret", "ANONYMOUS", DENY, AclOperation.ALL));
+
+        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("secret"))
+                .anyMatch(problem -> problem.fix().contains("Grant the workers")));
+        assertThat(harbor.getCatalog().exportedTopics()).containsKey("secret");
+    }
+
+    @Test
+    void importsReadAclsAndRevokesOnlyThoseThatItCreated() {
+        AclBinding localAcl = createAcl(GROUP, "invoicing", "app", ALLOW, AclOperation.DESCRIBE);
+        storeAcl(localAcl);
+        Map<String, OriginTopic> topics = exportTopic("invoices", 1, Map.of());
+        waitForCopy("north.invoices", 1);
+        harbor.exports.put(
+                "north",
+                new SiteExports(
+                        topics,
+                        Set.of(
+                                createAcl(TOPIC, "invoices", "app", ALLOW, AclOperation.READ),
+                                createAcl(TOPIC, "invoices", "app", ALLOW, AclOperation.WRITE),
+                                createAcl(TOPIC, "unexported", "app", ALLOW, AclOperation.READ),
+                                createAcl(GROUP, "invoicing", "app", ALLOW, AclOperation.ALL)),
+                        true));
+        Runnable assertImported = () -> assertThat(describeAcls("User:app"))
+                .containsExactlyInAnyOrder(
+                        localAcl,
+                        createAcl(GROUP, "invoicing", "app", ALLOW, AclOperation.READ),
+                        createAcl(TOPIC, "north.invoices", "app", ALLOW, AclOperation.READ));
+        harbor.runCyclesUntil(assertImported);
+
+        harbor.exports.clear();
+        harbor.runCyclesUntil(assertImported);
+        assertThat(harbor.exportedAcls)
+                .filteredOn(acl -> acl.entry().principal().equals("User:app"))
+                .containsExactly(localAcl);
+
+        harbor.exports.put("north", new SiteExports(topics, Set.of(), true));
+        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
+                .isEmpty());
+        assertThat(describeAcls("User:app")).containsExactly(localAcl);
+    }
+
+    @Test
+    void keepsTheAliasAndShardCountOfTheFirstStart() {
+        try (CatalogStore restarted = harbor.startStore(
+                        "harbor", new ObservableValue<>(TestConfigs.createThreeSites("replication: {shards: 7}")));
+                CatalogStore misnamed = harbor.startStore("east", harbor.config)) {
+            assertThat(restarted.getIdentity())
+                    .succeedsWithin(TIMEOUT)
+                    .isEqualTo(harbor.store.getIdentity().join());
+            assertThat(misnamed.getFatalError())
+                    .succeedsWithin(TIMEOUT)
+                    .asString()
+                    .contains("is site harbor, not east");
+            assertThat(misnamed.getIdentity()).isNotDone();
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void stopsWhenTheCatalogIsLost() {
+        harbor.deleteTopic(CatalogLog.TOPIC);
+
+        assertThat(harbor.store.getFatalError())
+                .succeedsWithin(TIMEOUT)
+                .asString()
+                .contains("was rebuilt");
+    }
+
+    private Map<String, OriginTopic> exportTopic(String name, int partitionCount, Map<String, String> configs) {
+        Map<String, OriginTopic> topics =
+                Map.of(name, new OriginTopic("north", name, new Uuid(1, name.hashCode()), partitionCount, configs));
+        harbor.exports.put("north", new SiteExports(topics, Set.of(), false));
+        return topics;
+    }
+
+    private RemoteTopic waitForCopy(String name, int partitionCount) {
+        harbor.runCyclesUntil(() -> assertThat(getCopy(name).partitionCount()).isEqualTo(partitionCount));
+        return getCopy(name);
+    }
+
+    private RemoteTopic getCopy(String name) {
+        assertThat(harbor.getCatalog().remoteTopics()).containsKey(name);
+        return Objects.requireNonNull(harbor.getCatalog().remoteTopics().get(name));
+    }
+
+    private void storeAcl(AclBinding acl) {
+        getResult(harbor.admin.createAcls(List.of(acl)).all());
+        await().atMost(TIMEOUT)
+                .until(() -> describeAcls(acl.entry().principal()).contains(acl));
+    }
+
+    private List<AclBinding> describeAcls(String principal) {
+        return getResult(harbor.admin.describeAcls(AclBindingFilter.ANY).values()).stream()
+                .filter(acl -> acl.entry().principal().equals(principal))
+                .toList();
+    }
+}
