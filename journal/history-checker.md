@@ -26,6 +26,23 @@ Unit tests script each of the 19 kinds of violation. `demo --replicator mm2 --ou
 1,672 duplicate reads after the worker kill, 1,125 missing positions and 300 records skipped by stock consumers, while P1,
 P3 and P7 held. That matches what MirrorMaker 2 does and does not promise.
 
+## Late clamps and translation errors
+
+The [30-minute run](scaling.md#the-30-minute-run) reported a `translation_error_max` of 96,996; its other seven shards had 11,055 to 39,038.
+That field counted a correct clamp that was over 10 s old. The checker logs no example for it, so the 96,996 itself cannot be traced. Its
+examples of P5 violations show the mechanism, at 2,050-2,061 s, when a broker at East was killed, and at 2,148-2,157 s, when one at Harbor
+stalled. One position at East was "after 6825 records, but committed 19846", 10.9 s after the next record had arrived. That alone
+counts as 13,021. The distance is large because the checker keeps only a position's 8 oldest and 24 newest pending commits, so it spans
+most of the outage. No position skipped a record.
+
+| Option | Outcome |
+|---|---|
+| Keep one field | A target of zero then repeats P5, and hides a wrong translation in any run with a broker failure. |
+| Exempt every possible clamp | Less strict: an inexact translation of a commit made during an outage would pass. |
+| **Two fields** | Each distance that counted before counts in one of them. A supposed clamp that never changes counts as an error too. |
+
+The lateness itself is the product's miss of P5, and is still reported as such.
+
 ## Failures and wrong guesses
 
 - One consumer per site and isolation level was expected to be cheapest. With 9,000 partitions each, on a busy machine, they

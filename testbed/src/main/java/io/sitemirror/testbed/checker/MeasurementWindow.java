@@ -16,6 +16,7 @@ public final class MeasurementWindow {
     private final AtomicIntegerArray maxLagsMs;
     private final Histogram commitAgesMs = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
     private final LongAccumulator maxPositionAgeMs = new LongAccumulator(Math::max, 0);
+    private final LongAccumulator maxLateClampDistance = new LongAccumulator(Math::max, 0);
     private final LongAccumulator maxTranslationError = new LongAccumulator(Math::max, 0);
 
     MeasurementWindow(RunState run, int partitionCount) {
@@ -52,6 +53,15 @@ public final class MeasurementWindow {
 
     public long getMaxTranslationError() {
         return maxTranslationError.get();
+    }
+
+    /** Returns the largest distance, in records, from a clamped position that was too old to the next retained commit. */
+    public long getMaxLateClampDistance() {
+        return maxLateClampDistance.get();
+    }
+
+    void recordLateClamp(int recordCount) {
+        maxLateClampDistance.accumulate(recordCount);
     }
 
     void recordCopyLag(int origin, int target, int lagMs) {

@@ -47,6 +47,7 @@ final class PositionHistory {
     private final int[] observedCounts;
     private final int[] observedSinceMs;
     private int exactSiteMask;
+    private int lateClampSiteMask;
     private int highestCount;
 
     PositionHistory(RunState run, String groupId, PartitionHistory partition) {
@@ -165,6 +166,10 @@ final class PositionHistory {
 
     /** Counts the commits that never arrived at {@code site}, with their current age. */
     void finish(int site, int connectedSinceMs, int nowMs) {
+        if ((lateClampSiteMask & (1 << site)) != 0) {
+            // A position that never advanced is not a clamp.
+            run.windows.forEach(window -> window.recordTranslationError(getDistanceToCommit(observedCounts[site])));
+        }
         checkAge(site, observedCounts[site], connectedSinceMs, nowMs);
         resolveCommits(site, Integer.MAX_VALUE, connectedSinceMs, nowMs);
     }
@@ -177,6 +182,7 @@ final class PositionHistory {
         observedOffsets[site] = offset;
         observedSinceMs[site] = nowMs;
         exactSiteMask &= ~(1 << site);
+        lateClampSiteMask &= ~(1 << site);
         if (offset == ABSENT) {
             reportMissing(site, nowMs);
             return;
@@ -255,22 +261,34 @@ final class PositionHistory {
         return run.outages.getAgeStartMs(eventMs, connectedSinceMs);
     }
 
-    /** A position that equals no commit is an error unless it can be a clamp to a recent end of the copy. */
+    /**
+     * A position that equals no commit is an error unless it can be a clamp to an end of the copy. A clamp that is too
+     * old violates P5, and its distance, which depends on the backlog, is reported separately.
+     */
     private void measureTranslationError(int site, int recordCount, int connectedSinceMs, int nowMs) {
+        int distance = getDistanceToCommit(recordCount);
+        int arrivalMs = partition.getArrivalMs(site, recordCount);
+        if (distance == 0) {
+            exactSiteMask |= 1 << site;
+        } else if (nowMs - Math.max(connectedSinceMs, arrivalMs) > MAX_CHECKPOINT_AGE_MS) {
+            Commit commit = findFirstCommitAbove(recordCount);
+            if (commit != null && arrivalMs != 0 && commit.acknowledgedMs - arrivalMs <= MAX_CHECKPOINT_AGE_MS) {
+                lateClampSiteMask |= 1 << site;
+                run.windows.forEach(window -> window.recordLateClamp(distance));
+            } else {
+                run.windows.forEach(window -> window.recordTranslationError(distance));
+            }
+        }
+    }
+
+    private int getDistanceToCommit(int recordCount) {
         int distance = recordCount == 0 ? 0 : Math.max(0, highestCount - recordCount);
         for (Commit commit : commits) {
             if (commit.recordCount >= recordCount) {
                 distance = Math.min(distance, commit.recordCount - recordCount);
             }
         }
-        if (distance == 0) {
-            exactSiteMask |= 1 << site;
-        } else if (nowMs - Math.max(connectedSinceMs, partition.getArrivalMs(site, recordCount))
-                > MAX_CHECKPOINT_AGE_MS) {
-            for (MeasurementWindow window : run.windows) {
-                window.recordTranslationError(distance);
-            }
-        }
+        return distance;
     }
 
     private @Nullable Commit findFirstCommitAbove(int recordCount) {

@@ -97,6 +97,7 @@ public final class DemoCommand implements Callable<Integer> {
         MeasurementWindow wholeRun = experiment.getChecker().startWindow();
         report.putFinal("checkpoint_age_max_s", () -> wholeRun.getMaxCheckpointAgeMs() / 1e3);
         report.putFinal("translation_error_max", () -> (double) wholeRun.getMaxTranslationError());
+        report.putFinal("late_clamp_distance_max", () -> (double) wholeRun.getMaxLateClampDistance());
         experiment.startLoad(stepInterval, report);
         Measurement measurement = new Measurement(experiment);
         SiteFaults faults = new SiteFaults(experiment);

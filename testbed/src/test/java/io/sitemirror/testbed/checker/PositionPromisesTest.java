@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
 import io.sitemirror.testbed.checker.OutageLog.Kind;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -166,6 +167,36 @@ class PositionPromisesTest {
         history.commitPosition(8);
         history.observeTranslations(5);
         assertThat(history.window.getMaxTranslationError()).isEqualTo(3);
+    }
+
+    @Test
+    void lateClampInABacklogViolatesTheAgeButIsNoTranslationError() {
+        observeLateClamp();
+        history.observeTranslations(1_000);
+
+        assertThat(history.finishRun()).containsOnlyKeys(ViolationKind.CHECKPOINT_TOO_OLD);
+        assertThat(history.window.getMaxLateClampDistance()).isEqualTo(990);
+        assertThat(history.window.getMaxTranslationError()).isZero();
+    }
+
+    @Test
+    void clampThatNeverAdvancesIsATranslationError() {
+        observeLateClamp();
+
+        assertThat(history.finishRun()).containsOnlyKeys(ViolationKind.CHECKPOINT_TOO_OLD);
+        assertThat(history.window.getMaxTranslationError()).isEqualTo(990);
+    }
+
+    /** The positions stay at the copies' former end for 11 s after a backlog of 990 records has arrived. */
+    private void observeLateClamp() {
+        history.writeRecords(990);
+        history.commitPosition(1_000);
+        history.observeTranslations(10);
+        history.nowMs += 60_000;
+        history.appendRecords(EAST, IntStream.range(10, 1_000).toArray());
+        history.appendRecords(HARBOR, IntStream.range(10, 1_000).toArray());
+        history.nowMs += 11_000;
+        history.observeTranslations(10);
     }
 
     @Test
