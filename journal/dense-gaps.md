@@ -47,3 +47,27 @@ have multiplied the size of every snapshot.
 
 Fewer reads changed the simulation's timing, and seed 3596 exposed an older bug: a map that arrived during the validation of its
 predecessor invalidated translations too early, so they stayed `DIVERGED`.
+
+## Offsets inside a compaction gap
+
+The [third independent check](independent-promise-check.md#third-check) found 20 of 279,120 probe translations that repeat records. Each
+offset was in a part of a copy whose ranges the map had evicted and whose headers compaction had removed. No function of what remains is
+exact. In these two copies, `M` is a takeover's marker and origin offset 215 is a marker too:
+
+| Copy offset | 11 | 12 | 13 | 14 | 15 | 16 | 17 | Exact translation of a commit of 14 |
+|---|---|---|---|---|---|---|---|---|
+| History A | 210 | M | 211 | 212 | 213 | 214 | 216 | 212 |
+| History B | 210 | 211 | 212 | 213 | M | 214 | 216 | 213 |
+| Either, compacted | 210 | | | | | | 216 | |
+
+Kafka's cleaner also removes the marker of an empty transaction, after `delete.retention.ms`. `OffsetSyncScenarioTest` has both histories.
+
+| Option | Outcome |
+|---|---|
+| Interpolate if the gap has the same length at both sites | Gives 213, which skips record 212 in A. |
+| Use the next surviving record | Gives 216. The consumer would not have read 212 to 214 in this copy either. But another site's copy can still have them and lack their replacements while the origin is dark. That is a skip. |
+| Never evict a range of a compacted topic | Exact, but a transactional origin adds a range per transaction for the life of the topic, in every worker. |
+| Store the offset of every marker | Exact only for origins without gaps, and grows with every takeover and keep-alive marker. |
+| **Use the gap's start** | Never skips. It repeats only superseded records, and only until the other site's cleaner removes them. |
+
+A running consumer is rarely affected: it commits directly after a record that it has just read, and the commit is converted within a second.

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test starts with a copy that holds a fence marker and, at offsets 1 to 10, the origin offsets 100 to 109. */
 class OffsetSyncScenarioTest {
@@ -271,6 +273,27 @@ class OffsetSyncScenarioTest {
 
         assertThat(recorder.getResumePosition()).isEqualTo(createPosition(110));
         assertThat(invalidations).contains(true);
+    }
+
+    /** Both histories leave the same records, although copy offset 14 follows different origin offsets. */
+    @ParameterizedTest
+    @CsvSource({"211, 212", "214, 213"})
+    void offsetInAnUnmappedCompactionGapTranslatesToItsStart(long markerOriginOffset, long exactOriginOffset) {
+        copyRecords(210, markerOriginOffset);
+        takeOver();
+        copyRecords(markerOriginOffset, 215);
+        copyRecords(216, 220);
+        assertThat(toOrigin(14, -1)).isEqualTo(createPosition(exactOriginOffset));
+
+        for (long offset = 221; offset < 2_000; offset += 2) {
+            copyRecords(offset, offset + 1);
+        }
+        site.advanceSeconds(11);
+        copy.compact(record -> record.offset() > 11 && record.offset() < 17);
+
+        assertThat(toOrigin(12, -1)).isEqualTo(createPosition(211));
+        assertThat(toOrigin(18, -1)).isEqualTo(createPosition(217));
+        assertThat(toOrigin(14, -1)).isEqualTo(createPosition(211));
     }
 
     @Test
