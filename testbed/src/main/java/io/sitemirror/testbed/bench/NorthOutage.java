@@ -24,7 +24,7 @@ public final class NorthOutage {
 
         experiment.printStep("Restarting North");
         report.put("coordinator_load_s", faults.startSiteAndLoadGroups(NORTH) / 1e3);
-        experiment.printStep("North's brokers have loaded their groups; waiting for the import of positions");
+        experiment.printStep("North's brokers have loaded their groups; waiting for positions and records");
         if (experiment.getTestbed().getOptions().replicator().isMirrorMaker()) {
             // MirrorMaker 2 has no readiness endpoint.
             experiment.waitUntilCopiesAreCurrent();

@@ -62,7 +62,7 @@ public final class SiteFaults {
         return experiment.getTimeMs() - startedMs;
     }
 
-    /** Waits until the site's {@code /ready} endpoint reports that it has imported all positions. */
+    /** Waits until the site's {@code /ready} endpoint reports that it has current positions and copies. */
     public void waitUntilReady(String site) throws InterruptedException {
         waitUntilReady(experiment, testbed.getWorkerHttpUri(site, 0));
     }

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.sitemirror.worker.http.HttpEndpoints.GroupLookup;
 import io.sitemirror.worker.status.Json;
+import io.sitemirror.worker.status.Readiness;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -86,11 +87,10 @@ final class HttpRoutes implements HttpHandler {
                         ? Response.ofText(200, "ok")
                         : Response.ofText(503, "The worker has not joined its site's worker group.");
             case "/ready" -> {
-                List<String> failures =
-                        status.collectSiteStatus().join().findReadinessFailures(getParameters(uri, "ignore"));
-                yield failures.isEmpty()
-                        ? Response.ofText(200, "ready")
-                        : Response.ofText(503, String.join("\n", failures));
+                Readiness readiness = new Readiness(status.collectSiteStatus().join(), getParameters(uri, "ignore"));
+                yield readiness.getFailures().isEmpty()
+                        ? Response.ofText(200, ("ready\n" + String.join("\n", readiness.getExclusions())).strip())
+                        : Response.ofText(503, String.join("\n", readiness.getFailures()));
             }
             case "/status" -> Response.ofJson(status.collectSiteStatus().join());
             case "/positions" -> {

@@ -19,7 +19,7 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's subscription, and the part of its stream that has been received but not yet appended. */
-final class RecordQueue implements FeedListener {
+final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
     private sealed interface Entry {}
 
     private record Records(RecordBlock block) implements Entry {}
@@ -34,6 +34,7 @@ final class RecordQueue implements FeedListener {
     private final OriginPartition origin;
     private final PartitionProblems problems;
     private final Runnable onEntry;
+    private final long takeoverNanos;
     private @Nullable FeedSubscription subscription;
     private @Nullable Uuid subscribedTopicId;
     /** The position up to which the copy is complete, and at which the entries start. */
@@ -54,6 +55,7 @@ final class RecordQueue implements FeedListener {
     private int headRecordIndex;
     private long size;
     private long originEndOffset;
+    private long subscribedNanos;
     private long receivedAllNanos;
     private long copiedAllNanos;
     private long sampledReceivedAllNanos;
@@ -63,6 +65,7 @@ final class RecordQueue implements FeedListener {
         this.origin = origin;
         this.problems = problems;
         this.onEntry = onEntry;
+        takeoverNanos = nowNanos;
         receivedAllNanos = nowNanos;
         copiedAllNanos = nowNanos;
     }
@@ -180,6 +183,7 @@ final class RecordQueue implements FeedListener {
         subscription = position != null && position.topicId().equals(topicId)
                 ? feed.resume(origin, position, this)
                 : feed.start(origin, topicId, position == null ? start : StartPosition.EARLIEST, this);
+        subscribedNanos = subscription.getCaughtUpNanos();
     }
 
     boolean isSubscribedTo(Uuid topicId) {
@@ -189,7 +193,7 @@ final class RecordQueue implements FeedListener {
     /** Ends the subscription and keeps the entries. */
     void unsubscribe() {
         if (subscription != null) {
-            receivedAllNanos = subscription.getCaughtUpNanos();
+            receivedAllNanos = getReceivedAllNanos();
             subscription.cancel();
             subscription = null;
         }
@@ -313,12 +317,26 @@ final class RecordQueue implements FeedListener {
     }
 
     /** Returns the latest time for which everything then readable at the origin is known to have been appended. */
-    long getCaughtUpNanos() {
+    @Override
+    public long getCaughtUpNanos() {
         return entries.isEmpty() ? getReceivedAllNanos() : copiedAllNanos;
     }
 
+    @Override
+    public boolean hasCaughtUp() {
+        return getCaughtUpNanos() > takeoverNanos;
+    }
+
+    @Override
+    public long getCopiedOffset() {
+        return position == null ? -1 : position.offset();
+    }
+
+    /** A subscription reports its own start until it has caught up, which must not reset the lag. */
     private long getReceivedAllNanos() {
-        return subscription == null ? receivedAllNanos : subscription.getCaughtUpNanos();
+        return subscription != null && subscription.getCaughtUpNanos() > subscribedNanos
+                ? subscription.getCaughtUpNanos()
+                : receivedAllNanos;
     }
 
     private void addEntry(Entry entry) {

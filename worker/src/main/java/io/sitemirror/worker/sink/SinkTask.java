@@ -14,6 +14,7 @@ import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ final class SinkTask {
 
     private final Map<ShardId, ShardWriter> shards = new LinkedHashMap<>();
     private final Map<String, FlowCounters> countersByOrigin = new TreeMap<>();
+    private final Map<String, CatchUpTracker> catchUpTrackersByOrigin = new HashMap<>();
     private final Map<String, Integer> initialPartitionCounts = new HashMap<>();
     private final String site;
     private final SinkContext context;
@@ -170,7 +172,7 @@ final class SinkTask {
 
     /** Summarizes the partitions that should be copied. Paused ones count only towards the retention margin. */
     private FlowStatus summarizeFlow(String origin, long nowNanos) {
-        int partitionCount = 0;
+        List<RecordQueue> queues = new ArrayList<>();
         int activeCount = 0;
         int blockedCount = 0;
         long backlogRecords = 0;
@@ -187,7 +189,7 @@ final class SinkTask {
                     retentionMarginMs = Math.min(retentionMarginMs, settings.retentionMs() - lagMs);
                 }
                 if (partition.isEnabled()) {
-                    partitionCount++;
+                    queues.add(partition.getQueue());
                     activeCount += partition.isActive() ? 1 : 0;
                     blockedCount += partition.isBlocked() ? 1 : 0;
                     backlogRecords += partition.getQueue().getBacklogRecords();
@@ -198,13 +200,16 @@ final class SinkTask {
         FlowCounters counters = getCounters(origin);
         return new FlowStatus(
                 origin,
-                partitionCount,
+                queues.size(),
                 activeCount,
                 blockedCount,
                 counters.getRecordCount(),
                 counters.getByteCount(),
                 backlogRecords,
                 maxLagMs,
-                retentionMarginMs);
+                retentionMarginMs,
+                catchUpTrackersByOrigin
+                        .computeIfAbsent(origin, unused -> new CatchUpTracker(nowNanos))
+                        .updateStatus(queues, nowNanos));
     }
 }

@@ -21,4 +21,5 @@ public record FlowStatus(
         long copiedBytes,
         long backlogRecords,
         long lagMs,
-        long retentionMarginMs) {}
+        long retentionMarginMs,
+        CatchUpStatus catchUp) {}

@@ -57,7 +57,16 @@ public final class SiteAggregator {
                 flows.getRate(FlowStatus::copiedBytes),
                 flows.getSum(FlowStatus::backlogRecords),
                 flows.getMax(FlowStatus::lagMs),
-                estimateRecoverySeconds(flows));
+                estimateRecoverySeconds(flows),
+                aggregateCatchUp(flows));
+    }
+
+    private CatchUpStatus aggregateCatchUp(Selection<FlowStatus> flows) {
+        // A worker reports no flow until it has its assignment and the topic catalog.
+        boolean complete = flows.getCurrent().count() == reports.size();
+        return new CatchUpStatus(
+                flows.getSum(flow -> flow.catchUp().laggingPartitionCount()),
+                complete ? flows.getMin(flow -> flow.catchUp().unchangedMs()) : 0);
     }
 
     private static @Nullable Double estimateRecoverySeconds(Selection<FlowStatus> flows) {
@@ -131,6 +140,10 @@ public final class SiteAggregator {
 
         long getSum(ToLongFunction<T> field) {
             return getCurrent().mapToLong(field).sum();
+        }
+
+        long getMin(ToLongFunction<T> field) {
+            return getCurrent().mapToLong(field).min().orElse(0);
         }
 
         long getMax(ToLongFunction<T> field) {

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.status;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +34,8 @@ public record SiteStatus(
             double bytesPerS,
             long backlogRecords,
             long lagMs,
-            @Nullable Double estimatedRecoveryS) {}
+            @Nullable Double estimatedRecoveryS,
+            CatchUpStatus catchUp) {}
 
     /** The traffic with one other site, as rates and as cumulative counters per service. */
     public record Peer(
@@ -49,26 +48,4 @@ public record SiteStatus(
     /** This site's traffic over a link. Only the site that owns the link sees all of the link's traffic. */
     public record Link(
             String name, List<String> remoteSites, long budgetBitsPerS, double sentBitsPerS, double receivedBitsPerS) {}
-
-    /** Returns why positions from sites other than {@code ignoredSites} may be missing or stale; empty if they are current. */
-    public List<String> findReadinessFailures(Collection<String> ignoredSites) {
-        List<String> failures = new ArrayList<>();
-        if (workers.stream().noneMatch(Worker::leader)) {
-            failures.add("The workers have no assignment yet.");
-        }
-        workers.stream()
-                .filter(worker -> !worker.reachable())
-                .forEach(worker -> failures.add("Worker " + worker.address() + " does not answer."));
-        for (CheckpointStatus checkpoint : checkpoints) {
-            if (ignoredSites.contains(checkpoint.source())) {
-                continue;
-            }
-            if (!checkpoint.initialImportComplete()) {
-                failures.add("Positions from " + checkpoint.source() + " are not imported yet.");
-            } else if (checkpoint.ageMs() > MAX_CHECKPOINT_AGE_MS) {
-                failures.add("Positions from " + checkpoint.source() + " are " + checkpoint.ageMs() / 1000 + " s old.");
-            }
-        }
-        return failures;
-    }
 }

@@ -3,6 +3,7 @@ package io.sitemirror.worker.coordination;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.coordination.SimulatedDeployment.Site;
+import io.sitemirror.worker.status.CatchUpStatus;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.WorkerSample;
@@ -79,7 +80,7 @@ class WarmUpTest {
             warmUp.addSample(
                     new WorkerSample(
                             uptimeMs,
-                            List.of(new FlowStatus("east", 10, activeCount, 0, 0, 0, 0, 0, 0)),
+                            List.of(new FlowStatus("east", 10, activeCount, 0, 0, 0, 0, 0, 0, new CatchUpStatus(0, 0))),
                             List.of(new CheckpointStatus("east", 0, 0, 0, 0, ageMs, true)),
                             List.of()),
                     uptimeMs > assignedAfterMs);

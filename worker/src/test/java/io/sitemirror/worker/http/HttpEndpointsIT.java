@@ -8,6 +8,7 @@ import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.CatchUpStatus;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.PeerTraffic;
@@ -36,7 +37,8 @@ class HttpEndpointsIT {
     private static final WorkerInfo SELF = new WorkerInfo(new HostPort("127.0.0.1", 13), 1);
     private static final WorkerSample SAMPLE = new WorkerSample(
             1_000,
-            List.of(new FlowStatus("north", 3_000, 2_999, 1, 7, 7_000, 123_456, 42_000, Long.MAX_VALUE)),
+            List.of(new FlowStatus(
+                    "north", 3_000, 2_999, 1, 7, 7_000, 123_456, 42_000, Long.MAX_VALUE, new CatchUpStatus(1, 32_000))),
             List.of(new CheckpointStatus("north", 20, 3, 0, 9, 800, true)),
             List.of(new PeerTraffic("north", "records", 2, 10, 20)));
 
@@ -78,7 +80,9 @@ class HttpEndpointsIT {
         assertThat(sendRequest("GET /ready", "localhost"))
                 .startsWith("HTTP/1.1 503")
                 .contains("Positions from east are not imported yet.");
-        assertThat(sendRequest("GET /ready?ignore=east", "localhost")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /ready?ignore=east", "localhost"))
+                .startsWith("HTTP/1.1 200")
+                .contains("ready\n1 of 3000 partitions from north are stalled");
     }
 
     @Test

@@ -36,11 +36,17 @@ final class InMemoryOrigin {
     private final Set<Subscription> subscriptions = new LinkedHashSet<>();
     private Uuid topicId = new Uuid(1, 1);
     private String codec = "none";
+    private volatile boolean heartbeatsSuspended;
     private int subscribeCount;
     private int leaderEpoch = 3;
 
     synchronized Uuid getTopicId() {
         return topicId;
+    }
+
+    /** While suspended, no subscription is known to have caught up. */
+    void setHeartbeatsSuspended(boolean suspended) {
+        heartbeatsSuspended = suspended;
     }
 
     synchronized void setCodec(String newCodec) {
@@ -125,6 +131,7 @@ final class InMemoryOrigin {
 
     private final class Subscription implements FeedSubscription {
         private final Scheduler scheduler;
+        private final long subscribedNanos;
         private final int partition;
         private final FeedListener listener;
         private OriginPosition position;
@@ -134,6 +141,7 @@ final class InMemoryOrigin {
         Subscription(
                 Scheduler scheduler, int partition, OriginPosition position, FeedListener listener, boolean started) {
             this.scheduler = scheduler;
+            subscribedNanos = scheduler.getNanoTime();
             this.partition = partition;
             this.position = position;
             this.listener = listener;
@@ -148,7 +156,7 @@ final class InMemoryOrigin {
 
         @Override
         public long getCaughtUpNanos() {
-            return scheduler.getNanoTime();
+            return heartbeatsSuspended ? subscribedNanos : scheduler.getNanoTime();
         }
 
         @Override

@@ -36,6 +36,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SinkTaskTest extends SinkScenario {
     @Test
+    void subscribingDoesNotCountAsCatchingUp() {
+        origin.setHeartbeatsSuspended(true);
+        SinkTask task = fixture.startOwner().task();
+        copyRecords(2);
+        assertThat(task.getStatus().get(0).catchUp().laggingPartitionCount()).isEqualTo(2);
+
+        origin.setHeartbeatsSuspended(false);
+        fixture.advanceMillis(500);
+        assertThat(task.getStatus().get(0).catchUp().laggingPartitionCount()).isZero();
+    }
+
+    @Test
     void mergesBlocksAndRecordsTheirOffsets() {
         fixture.publishCatalog(2, 100_000);
         fixture.startOwner();

@@ -16,26 +16,16 @@ class SiteAggregatorTest {
         SiteStatus status = aggregate(WORKERS, createReport(4_000, 500), createReport(2_000, 900));
 
         assertThat(status.flows().get(0))
-                .isEqualTo(new SiteStatus.Flow("north", 20, 18, 2, 3_000, 3_000_000, 6_000, 60_000, 3.0));
+                .isEqualTo(new SiteStatus.Flow(
+                        "north", 20, 18, 2, 3_000, 3_000_000, 6_000, 60_000, 3.0, new CatchUpStatus(4, 2_000)));
         assertThat(status.links()).containsExactly(new SiteStatus.Link("uplink", List.of("north"), 400, 800, 8_000));
         assertThat(status.checkpoints().get(0).ageMs()).isEqualTo(900);
-        assertThat(status.findReadinessFailures(List.of())).isEmpty();
     }
 
     @Test
     void hasNoEstimateWhileBacklogGrows() {
         assertThat(aggregate(WORKERS, createReport(6_000, 0)).flows().get(0).estimatedRecoveryS())
                 .isNull();
-    }
-
-    @Test
-    void isNotReadyWithStalePositionsOrUnreachableWorker() {
-        SiteStatus stale = aggregate(WORKERS, createReport(0, 11_000));
-        assertThat(stale.findReadinessFailures(List.of())).containsExactly("Positions from north are 11 s old.");
-        assertThat(stale.findReadinessFailures(List.of("north"))).isEmpty();
-
-        assertThat(aggregate(List.of(new SiteStatus.Worker("a:1", true, false))).findReadinessFailures(List.of()))
-                .containsExactly("Worker a:1 does not answer.", "Positions from north are not imported yet.");
     }
 
     private static SiteStatus aggregate(List<SiteStatus.Worker> workers, WorkerReport... reports) {
@@ -68,7 +58,8 @@ class SiteAggregatorTest {
                         seconds * 1_500_000,
                         backlogRecords,
                         60_000,
-                        Long.MAX_VALUE)),
+                        Long.MAX_VALUE,
+                        new CatchUpStatus(2, backlogRecords))),
                 List.of(new CheckpointStatus("north", 5, 0, 0, 0, checkpointAgeMs, true)),
                 List.of(new PeerTraffic("north", "records", 1, seconds * 50, seconds * 500)));
     }

@@ -1,0 +1,94 @@
+package io.sitemirror.worker.status;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Decides whether groups can move to a site with few repeats; see {@code journal/readiness.md}. */
+public final class Readiness {
+    /** A dark site or a minority of stalled partitions delays readiness no longer than this. */
+    private static final long STALL_TIMEOUT_MS = 30_000;
+
+    /** The longest delay of an offset sync plus that of a clamped position's next evaluation. */
+    private static final long CLAMP_DELAY_MS = 2_500;
+
+    private final List<String> failures = new ArrayList<>();
+    private final List<String> exclusions = new ArrayList<>();
+
+    /** Assesses the positions and records from all sites except {@code ignoredSites}. */
+    public Readiness(SiteStatus status, Collection<String> ignoredSites) {
+        checkWorkers(status.workers());
+        List<String> excludedSites = new ArrayList<>(ignoredSites);
+        for (SiteStatus.Flow flow : status.flows()) {
+            if (isOriginDark(status, flow)) {
+                excludedSites.add(flow.origin());
+                exclusions.add("Site " + flow.origin() + " is unreachable; its positions and records are not awaited.");
+            }
+        }
+        long maxCheckpointAgeMs = 0;
+        for (CheckpointStatus checkpoint : status.checkpoints()) {
+            if (!excludedSites.contains(checkpoint.source()) && checkPositions(checkpoint)) {
+                maxCheckpointAgeMs = Math.max(maxCheckpointAgeMs, checkpoint.ageMs());
+            }
+        }
+        for (SiteStatus.Flow flow : status.flows()) {
+            if (!excludedSites.contains(flow.origin())) {
+                checkRecords(flow, maxCheckpointAgeMs);
+            }
+        }
+    }
+
+    /** Returns why the site is not ready; empty if it is. */
+    public List<String> getFailures() {
+        return failures;
+    }
+
+    /** Returns what is not current, but no longer delays readiness. */
+    public List<String> getExclusions() {
+        return exclusions;
+    }
+
+    /** The flow's time starts with the worker's assignment, so the wait for the local brokers does not count. */
+    private static boolean isOriginDark(SiteStatus status, SiteStatus.Flow flow) {
+        return flow.catchUp().unchangedMs() > STALL_TIMEOUT_MS
+                && status.peers().stream()
+                        .noneMatch(peer -> peer.site().equals(flow.origin()) && peer.connectionCount() > 0)
+                && status.checkpoints().stream()
+                        .anyMatch(checkpoint ->
+                                checkpoint.source().equals(flow.origin()) && checkpoint.ageMs() > STALL_TIMEOUT_MS);
+    }
+
+    private void checkWorkers(List<SiteStatus.Worker> workers) {
+        if (workers.stream().noneMatch(SiteStatus.Worker::leader)) {
+            failures.add("The workers have no assignment yet.");
+        }
+        workers.stream()
+                .filter(worker -> !worker.reachable())
+                .forEach(worker -> failures.add("Worker " + worker.address() + " does not answer."));
+    }
+
+    /** Returns whether the positions are current. */
+    private boolean checkPositions(CheckpointStatus checkpoint) {
+        if (checkpoint.initialImportComplete() && checkpoint.ageMs() <= SiteStatus.MAX_CHECKPOINT_AGE_MS) {
+            return true;
+        }
+        failures.add("Positions from " + checkpoint.source() + " are "
+                + (checkpoint.initialImportComplete() ? checkpoint.ageMs() / 1000 + " s old." : "not imported yet."));
+        return false;
+    }
+
+    private void checkRecords(SiteStatus.Flow flow, long maxCheckpointAgeMs) {
+        long laggingCount = flow.catchUp().laggingPartitionCount();
+        long unchangedMs = flow.catchUp().unchangedMs();
+        String partitions = laggingCount + " of " + flow.partitionCount() + " partitions from " + flow.origin();
+        if (laggingCount == 0) {
+            if (unchangedMs < CLAMP_DELAY_MS + maxCheckpointAgeMs) {
+                failures.add("Positions may not have followed the records from " + flow.origin() + " yet.");
+            }
+        } else if (unchangedMs > STALL_TIMEOUT_MS && laggingCount <= Math.max(1, flow.partitionCount() / 2)) {
+            exclusions.add(partitions + " are stalled; their records are not awaited.");
+        } else {
+            failures.add(partitions + " are behind.");
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.sitemirror.worker.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReadinessTest {
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            current           |  0 | 60000 |   900 | 1 | '' | ''
+            stale positions   |  0 | 60000 | 11000 | 1 | Positions from north are 11 s old. | ''
+            shrinking backlog |  1 |     0 |   900 | 1 | 1 of 10 partitions from north are behind. | ''
+            backlog just gone |  0 |  3000 |   900 | 1 | Positions may not have followed the records from north yet. | ''
+            positions follow  |  0 |  3400 |   900 | 1 | '' | ''
+            briefly stalled   |  1 | 30000 |   900 | 1 | 1 of 10 partitions from north are behind. | ''
+            stalled minority  |  1 | 30001 |   900 | 1 | '' | 1 of 10 partitions from north are stalled; their records are not awaited.
+            stalled majority  |  6 | 90000 |   900 | 1 | 6 of 10 partitions from north are behind. | ''
+            dark site         | 10 | 30001 | 40000 | 0 | '' | Site north is unreachable; its positions and records are not awaited.
+            late assignment   | 10 |  1000 | 40000 | 0 | Positions from north are 40 s old. 10 of 10 partitions from north are behind. | ''
+            site reconnected  | 10 | 30001 | 40000 | 1 | Positions from north are 40 s old. 10 of 10 partitions from north are behind. | ''
+            """)
+    void assessesPositionsAndRecords(
+            String name,
+            int laggingCount,
+            long unchangedMs,
+            long ageMs,
+            int connectionCount,
+            String expectedFailures,
+            String expectedExclusions) {
+        SiteStatus status =
+                aggregateSamples(createSample(new CatchUpStatus(laggingCount, unchangedMs), ageMs, connectionCount));
+
+        Readiness readiness = new Readiness(status, List.of());
+
+        assertThat(String.join(" ", readiness.getFailures())).isEqualTo(expectedFailures);
+        assertThat(String.join(" ", readiness.getExclusions())).isEqualTo(expectedExclusions);
+        assertThat(new Readiness(status, List.of("north")).getFailures()).isEmpty();
+    }
+
+    @Test
+    void waitsForAWorkerThatReportsNoFlowYet() {
+        WorkerSample current = createSample(new CatchUpStatus(0, 60_000), 900, 1);
+        WorkerSample starting = new WorkerSample(0, List.of(), current.checkpoints(), List.of());
+
+        assertThat(new Readiness(aggregateSamples(current, starting), List.of()).getFailures())
+                .hasSize(1);
+    }
+
+    @Test
+    void waitsForAnUnreachableWorker() {
+        assertThat(new Readiness(aggregateSamples(), List.of()).getFailures())
+                .contains("Worker a:1 does not answer.", "Positions from north are not imported yet.");
+    }
+
+    private static SiteStatus aggregateSamples(WorkerSample... samples) {
+        return SiteAggregator.aggregate(
+                "harbor",
+                List.of("north"),
+                List.of(),
+                List.of(new SiteStatus.Worker("a:1", true, samples.length > 0)),
+                Arrays.stream(samples)
+                        .map(sample -> new WorkerReport(sample, sample, Map.of(), List.of(), Map.of()))
+                        .toList());
+    }
+
+    private static WorkerSample createSample(CatchUpStatus catchUp, long ageMs, int connectionCount) {
+        return new WorkerSample(
+                0,
+                List.of(new FlowStatus("north", 10, 10, 0, 0, 0, 0, 0, Long.MAX_VALUE, catchUp)),
+                List.of(new CheckpointStatus("north", 5, 0, 0, 0, ageMs, true)),
+                List.of(new PeerTraffic("north", "records", connectionCount, 0, 0)));
+    }
+}
