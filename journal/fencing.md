@@ -87,11 +87,8 @@ showed, in 1 of 15,000 seeds, that a former owner reported a successor with anot
 
 ## What stock brokers leave open
 
-- **A marker below min-ISR.** The coordinator issues no epoch until the transaction completes, and only a higher epoch of
-  the same producer ID fences the former owner. One ID per partition would isolate it, for about 100 times as many
-  transactions per takeover. This delays records and is reported.
-- **A transaction log cut between `AddPartitionsToTxn` and its completion**, with a later epoch in a copy. The coordinator
-  sends the stale marker by itself, before any client can intervene.
+- **A marker below min-ISR, or a transaction log cut between `AddPartitionsToTxn` and its completion.** Both blocked the shard
+  until [claims](incomplete-transactions.md) were added. That only a higher epoch can exclude a former owner was a wrong guess.
 - **Records deleted before their progress is stored.** The log start shows how many offsets are gone, but not which were
   markers or what their origin offsets were. Storing each batch's intent first would add a replicated write before every
   append and still not show whether the batch arrived. They are copied again, with `duplicate_records`.

@@ -8,7 +8,6 @@ import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +16,14 @@ import org.jspecify.annotations.Nullable;
  * Fences all earlier generations on one partition.
  *
  * <ol>
- *   <li>Ask the leader for the log end. A marker for a log that it has not created yet can stall the coordinator.
- *   <li>Commit a marker of the primary ID, unless the partition already has its epoch.
+ *   <li>Write the marker of the {@link FencePlan}.
  *   <li>Read from the {@link StoredTail} up to that marker. If there is none, or the log no longer has it, read from the
  *       predecessor of the last copied batch, in growing windows.
  *   <li>Commit and read a marker of each backfill ID that is still at epoch 0 in that range. If a part of the range is gone, do that for the backfill IDs of the most recent epochs.
  * </ol>
  *
  * <p>The range suffices. The writer of the last copied batch had fenced its predecessors, and a generation uses its
- * backfill ID only after it has read that ID's marker with no newer primary marker before it.
+ * backfill ID only after it has read that ID's marker with no newer primary or claim marker before it.
  */
 final class FenceScan extends LogScan {
     private static final long INITIAL_WINDOW = 2;
@@ -38,14 +36,22 @@ final class FenceScan extends LogScan {
     /**
      * A fenced partition.
      *
-     * @param end the position after the last fence marker, where no earlier generation can append
+     * @param end the position after the last fence marker, where no earlier generation can append, except one batch after a claim
      * @param writers the writers of the fence markers
      * @param deletedEndOffset the log start if retention has deleted entries that a sink may have written, otherwise 0
      */
-    record Result(LogPosition end, List<MarkerWriter> writers, LogTail tail, long deletedEndOffset) {}
+    record Result(
+            FencePlan plan,
+            int nextSequence,
+            LogPosition end,
+            List<MarkerWriter> writers,
+            LogTail tail,
+            long deletedEndOffset) {}
 
     private final Set<MarkerWriter> writers = new LinkedHashSet<>();
-    private final MarkerWriter primaryWriter;
+    private final FencePlan plan;
+    private final MarkerWriter markerWriter;
+    private final long unfencedEndOffset;
     private final long misplacedOffset;
     private final Consumer<Result> onFenced;
     private LogTail tail;
@@ -54,23 +60,33 @@ final class FenceScan extends LogScan {
     private long startOffset;
     private long firstBatchOffset;
     private boolean backfillIdsFenced;
-    /** The high watermark before the primary marker was requested. */
-    private long unfencedEndOffset;
+    private long firstMarkerOffset = Long.MAX_VALUE;
     /** The end of the stored tail if the read started there, otherwise -1. */
     private long storedEndOffset = -1;
 
     /** The end of the adopted prefix, whose records are neither read nor reported as foreign. */
-    private long minStartOffset;
+    private final long minStartOffset;
 
-    FenceScan(FenceScope scope, long misplacedOffset, long minStartOffset, Consumer<Result> onFenced) {
-        super(scope);
-        this.minStartOffset = minStartOffset;
+    FenceScan(
+            FenceScope scope, FencePlan plan, long misplacedOffset, long adoptedEndOffset, Consumer<Result> onFenced) {
+        super(scope, plan.primary());
+        this.plan = plan;
         this.misplacedOffset = misplacedOffset;
         this.onFenced = onFenced;
+        unfencedEndOffset = plan.unfencedEndOffset();
+        // If the copy lost adopted records, treating the remainder as foreign blocks it instead of leaving a gap.
+        minStartOffset = unfencedEndOffset < adoptedEndOffset ? 0 : adoptedEndOffset;
         tail = new LogTail(0, true, -1, misplacedOffset);
-        primaryWriter = scope.generation().getPrimaryWriter();
-        writers.add(primaryWriter);
-        findHighWatermark(this::checkEpochIsUnused);
+        markerWriter = plan.markerWriter();
+        writers.add(markerWriter);
+        setRead(markerWriter.requestMarker(
+                scope.appender(),
+                () -> scope.context().syncs().findStoredTail(scope.appender().getPartition(), this::readTail),
+                scope.onError()));
+    }
+
+    boolean hasReadMarker() {
+        return firstMarkerOffset != Long.MAX_VALUE;
     }
 
     @Override
@@ -92,6 +108,9 @@ final class FenceScan extends LogScan {
 
     @Override
     void onBatch(LogBatch batch) {
+        if (!validatePlan(batch)) {
+            return;
+        }
         firstBatchOffset = Math.min(firstBatchOffset, batch.baseOffset());
         tail.addBatch(batch);
         // The marker that fences a backfill ID can be a delayed one of an earlier generation.
@@ -111,54 +130,49 @@ final class FenceScan extends LogScan {
         } else if (!backfillIdsFenced) {
             backfillIdsFenced = true;
             setRead(() -> {});
-            tail.removeUnfencedProducer(primaryWriter.getIdentity().producerId());
+            tail.removeUnfencedProducer(primary.producerId());
             selectBackfillWriters(1, new ArrayList<>(), chunk);
-        } else if (!tail.hasTrailingMarker(primaryWriter.getIdentity())) {
+        } else if (!tail.hasTrailingMarker(markerWriter.getIdentity())) {
             // A backfill batch arrived after the marker, which must be the predecessor of this generation's first
             // batch.
-            requestMarker(primaryWriter);
+            requestMarker(markerWriter);
             openCursor(chunk.nextPosition());
         } else {
             cancel();
             long deletedEndOffset = chunk.logStartOffset() > minStartOffset ? chunk.logStartOffset() : 0;
-            onFenced.accept(new Result(fenceEnd, List.copyOf(writers), tail, deletedEndOffset));
+            int nextSequence = plan.nextSequence() == FencePlan.NO_SEQUENCE
+                    ? PartitionClaim.getInitialSequence(firstMarkerOffset)
+                    : plan.nextSequence();
+            onFenced.accept(new Result(plan, nextSequence, fenceEnd, List.copyOf(writers), tail, deletedEndOffset));
         }
     }
 
-    /** A coordinator that lost its log's tail issues epochs again. The marker of an equal epoch fences nobody, and that of a lower one is rejected, after which the coordinator never completes the transaction. */
-    private void checkEpochIsUnused(long endOffset) {
-        setRead(scope.context()
-                .reader()
-                .findProducerEpochs(
-                        scope.appender().getPartition().topicPartition(),
-                        epochs -> primaryWriter.awaitIdentity(() -> compareEpochs(epochs, endOffset), scope.onError()),
-                        scope.onError()));
+    /** Returns whether {@code batch} leaves the plan valid. Otherwise it ends this scan. */
+    private boolean validatePlan(LogBatch batch) {
+        FencePlan.Claim claim = plan.claim();
+        boolean ownMarker = batch.isMarker() && markerWriter.hasWritten(batch);
+        if (ownMarker) {
+            firstMarkerOffset = Math.min(firstMarkerOffset, batch.baseOffset());
+        }
+        if (batch.baseOffset() > firstMarkerOffset && abortIfClaimed(batch)) {
+            return false;
+        }
+        if (batch.baseOffset() > Math.max(tail.getNextOffset(), unfencedEndOffset)) {
+            abort("lost entries before offset " + batch.baseOffset()
+                    + " during its fence, which may have been a claim");
+        } else if (claim == null && !batch.isMarker() && batch.isWrittenBy(primary)) {
+            abort("has another owner's batch with producer epoch " + primary.epoch());
+        } else if (claim != null
+                && (ownMarker ? batch.leaderEpoch() != claim.leaderEpoch() : mayChangePrimaryState(batch))) {
+            claim.onConflict().run();
+        }
+        return !isCancelled();
     }
 
-    private void compareEpochs(Map<Long, Integer> usedEpochs, long endOffset) {
-        if (isCancelled()) {
-            return;
-        }
-        ProducerIdentity identity = primaryWriter.getIdentity();
-        int usedEpoch = usedEpochs.getOrDefault(identity.producerId(), -1);
-        if (usedEpoch >= identity.epoch()) {
-            abort("already has producer epoch " + usedEpoch);
-        } else {
-            commitPrimaryMarker(endOffset);
-        }
-    }
-
-    private void commitPrimaryMarker(long endOffset) {
-        if (endOffset < minStartOffset) {
-            // The copy lost adopted records. Treating the remainder as foreign blocks it instead of leaving a gap.
-            minStartOffset = 0;
-        }
-
-        unfencedEndOffset = endOffset;
-        setRead(primaryWriter.requestMarker(
-                scope.appender(),
-                () -> scope.context().syncs().findStoredTail(scope.appender().getPartition(), this::readTail),
-                scope.onError()));
+    private boolean mayChangePrimaryState(LogBatch batch) {
+        return batch.lastOffset() >= unfencedEndOffset
+                && (batch.producerId() == primary.producerId()
+                        || !scope.generation().hasProducerId(batch.producerId()));
     }
 
     private void readTail(@Nullable StoredTail stored) {
@@ -167,15 +181,15 @@ final class FenceScan extends LogScan {
         }
         if (stored != null && misplacedOffset < 0 && canValidate(stored.end())) {
             storedEndOffset = stored.end().offset();
-            tail = new LogTail(stored, primaryWriter.getIdentity().producerId());
-            expectMarker(primaryWriter);
+            tail = new LogTail(stored, primary.producerId());
+            expectMarker(markerWriter);
             openCursor(stored.end());
         } else {
             readWindowBefore(unfencedEndOffset);
         }
     }
 
-    /** Returns whether a fetch at {@code position} detects a truncation below it, and reaches the primary marker. */
+    /** Returns whether a fetch at {@code position} detects a truncation below it, and reaches the marker. */
     private boolean canValidate(LogPosition position) {
         return position.leaderEpoch() >= 0
                 && position.leaderEpoch() <= scope.appender().getLeaderEpoch()
@@ -187,12 +201,8 @@ final class FenceScan extends LogScan {
         startOffset = Math.max(minStartOffset, offset - window);
         firstBatchOffset = startOffset;
         backfillIdsFenced = false;
-        tail = new LogTail(
-                startOffset,
-                startOffset == minStartOffset,
-                primaryWriter.getIdentity().producerId(),
-                misplacedOffset);
-        expectMarker(primaryWriter);
+        tail = new LogTail(startOffset, startOffset == minStartOffset, primary.producerId(), misplacedOffset);
+        expectMarker(markerWriter);
         openCursor(LogPosition.ofOffset(startOffset));
     }
 
@@ -202,12 +212,12 @@ final class FenceScan extends LogScan {
             return;
         }
         boolean mayBeDeleted = !tail.isComplete() && epochDistance <= INCOMPLETE_TAIL_EPOCH_DISTANCE;
-        if (epochDistance
-                        <= Math.min(
-                                MAX_EPOCH_DISTANCE, primaryWriter.getIdentity().epoch())
+        if (epochDistance <= Math.min(MAX_EPOCH_DISTANCE, plan.lastPredecessorEpoch() + 1)
                 && (mayBeDeleted || tail.hasUnfencedProducers())) {
-            MarkerWriter writer = scope.generation().getBackfillWriter(epochDistance);
+            MarkerWriter writer = scope.generation()
+                    .getBackfillWriter(primary.producerId(), plan.lastPredecessorEpoch() + 1 - epochDistance);
             writer.awaitIdentity(
+                    this::isCancelled,
                     () -> {
                         ProducerIdentity identity = writer.getIdentity();
                         // Obtaining epoch 0 here means that no generation has it.

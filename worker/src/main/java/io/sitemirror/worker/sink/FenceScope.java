@@ -1,7 +1,12 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
+import io.sitemirror.worker.runtime.Cancellable;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 
 /**
@@ -14,5 +19,19 @@ record FenceScope(
     /** Ends the generation because of {@code event}, a clause whose subject is the partition. */
     void requestSuccessor(String event) {
         generation.requestSuccessor(appender.getPartition().topicPartition() + " " + event);
+    }
+
+    Cancellable findHighWatermark(Consumer<Long> onResult) {
+        return context.reader()
+                .listOffset(
+                        appender.getPartition().topicPartition(),
+                        LogReader.LATEST_TIMESTAMP,
+                        IsolationLevel.READ_UNCOMMITTED,
+                        onResult,
+                        onError);
+    }
+
+    Cancellable findProducerStates(Consumer<Map<Long, ProducerState>> onResult) {
+        return context.reader().findProducerStates(appender.getPartition().topicPartition(), onResult, onError);
     }
 }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.sink;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.produce.AppendListener;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
@@ -11,7 +12,9 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The primary ID writes only recent timestamps. After the first other batch, the backfill ID writes all batches.
  *   <li>A batch with an unknown outcome is sent again only while the broker is certain to deduplicate it: unchanged, with
  *       the primary ID and a recent timestamp. Otherwise the generation ends, and its successor fences the attempt.
+ *   <li>The first batch after a {@link PartitionClaim} counts only once it has been read, because the broker also acknowledges it if a predecessor's batch has the same sequences.
  * </ul>
  */
 final class FencedLog implements AppendListener {
@@ -56,12 +60,17 @@ final class FencedLog implements AppendListener {
     private final PartitionProblems problems;
     private final Listener listener;
     private final Set<MarkerWriter> fenceWriters;
-    private MarkerWriter writer;
+    private final ProducerIdentity primary;
+    private final boolean claimed;
+    private ProducerIdentity producer;
     private LogPosition end;
     private long copiedEndOffset;
     private int nextSequence;
     private int verifiedLeaderEpoch;
+    private int appendLeaderEpoch;
     private boolean verificationRequired;
+    private boolean sequenceShared;
+    private boolean unreadEntriesRemoved;
     private long operationStartNanos;
     private long renewalNanos;
     private List<Cancellable> renewals = List.of();
@@ -69,7 +78,7 @@ final class FencedLog implements AppendListener {
     /** The batch that is in flight or may have been appended. */
     private @Nullable ProduceBatch pendingBatch;
 
-    private long pendingTimestamp;
+    private @Nullable RecordSelection pendingRecords;
     private boolean outcomeUnknown;
     private boolean closed;
 
@@ -85,7 +94,14 @@ final class FencedLog implements AppendListener {
         this.listener = listener;
         scheduler = scope.context().scheduler();
         fenceWriters = new LinkedHashSet<>(fence.writers());
-        writer = scope.generation().getPrimaryWriter();
+        primary = fence.plan().primary();
+        producer = primary;
+        nextSequence = fence.nextSequence();
+        claimed = fence.plan().claim() != null;
+        sequenceShared = claimed;
+        if (claimed) {
+            fenceWriters.remove(fence.plan().markerWriter());
+        }
         end = fence.end();
         copiedEndOffset = fence.tail().getCopiedEndOffset();
         verifiedLeaderEpoch = end.leaderEpoch();
@@ -108,7 +124,7 @@ final class FencedLog implements AppendListener {
     }
 
     void verifyLog() {
-        startScan(-1, writer);
+        scanLog(-1);
     }
 
     /** Appends {@code records}, or does what must precede that and becomes idle without appending them. */
@@ -118,20 +134,26 @@ final class FencedLog implements AppendListener {
         if (idleNanos > scope.context().getRenewalInterval().toNanos()
                 || (isBackfilling() && idleNanos > MAX_BACKFILL_IDLE_TIME.toNanos())) {
             verifyLog();
-        } else if (scope.generation().getPrimaryWriter().isExhausted()) {
+        } else if (unreadEntriesRemoved) {
+            scope.requestSuccessor("lost unread entries, which may have been a claim");
+        } else if (claimed && !isRecent(records.getMaxTimestamp())) {
+            listener.onFailure(new ConcurrentTransactionsException(
+                    "Records with old timestamps wait until Kafka completes the transaction of "
+                            + primary.transactionalId() + "."));
+        } else if (primary.epoch() >= MarkerWriter.FIRST_RESERVED_EPOCH) {
             listener.onFailure(new TimeoutException(
                     "The shard needs a new producer ID, which requires all of its partitions to be writable."));
         } else if (!isBackfilling() && !isRecent(records.getMaxTimestamp())) {
-            startScan(-1, scope.generation().getBackfillWriter(0));
-        } else if (isBackfilling() && writer.getIdentity().epoch() != 0) {
+            switchToBackfillId();
+        } else if (isBackfilling() && producer.epoch() != 0) {
             scope.requestSuccessor("needs an unused backfill ID");
         } else {
-            if (nextSequence == 0) {
+            if (nextSequence == 0 || sequenceShared) {
                 scope.generation().markWritten(scope.appender().getPartition().topicPartition());
             }
             operationStartNanos = nowNanos;
-            pendingTimestamp = records.getMaxTimestamp();
-            pendingBatch = records.createBatch(writer.getIdentity(), nextSequence);
+            pendingRecords = records;
+            pendingBatch = records.createBatch(producer, nextSequence);
             scope.appender().append(pendingBatch, this);
         }
     }
@@ -143,7 +165,7 @@ final class FencedLog implements AppendListener {
             renewals.forEach(Cancellable::cancel);
             Runnable onCommit = () -> scheduler.schedule(MARKER_DELAY, () -> verificationRequired = true);
             renewals = fenceWriters.stream()
-                    .map(fenceWriter -> fenceWriter.requestMarker(scope.appender(), onCommit, scope.onError()))
+                    .map(fenceWriter -> fenceWriter.requestMarker(scope.appender(), onCommit, this::onRenewalError))
                     .toList();
         }
     }
@@ -159,12 +181,13 @@ final class FencedLog implements AppendListener {
         if (closed) {
             return;
         }
-        if (baseOffset == end.offset()) {
+        if (baseOffset == end.offset() && !sequenceShared) {
+            appendLeaderEpoch = verifiedLeaderEpoch;
             completeBatch(baseOffset);
             end = LogPosition.ofOffset(copiedEndOffset);
             listener.onIdle(copiedEndOffset, verifiedLeaderEpoch);
-        } else if (baseOffset > end.offset()) {
-            startScan(baseOffset, writer);
+        } else if (baseOffset >= end.offset()) {
+            scanLog(baseOffset);
         } else {
             if (baseOffset < copiedEndOffset) {
                 listener.onBatchMisplaced(baseOffset);
@@ -180,6 +203,7 @@ final class FencedLog implements AppendListener {
         }
         if (!outcomeUnknown) {
             pendingBatch = null;
+            pendingRecords = null;
         }
         if (error instanceof InvalidProducerEpochException
                 || error instanceof OutOfOrderSequenceException
@@ -200,31 +224,44 @@ final class FencedLog implements AppendListener {
         }
     }
 
-    /**
-     * Reads the log after {@code end}.
-     *
-     * @param acknowledgedOffset the base offset that the broker returned for the pending batch, or -1
-     * @param nextWriter the writer of the following batches; the scan waits for its marker if it is a new one
-     */
-    private void startScan(long acknowledgedOffset, MarkerWriter nextWriter) {
-        verificationRequired = false;
-        verifiedLeaderEpoch = scope.appender().getLeaderEpoch();
-        operationStartNanos = scheduler.getNanoTime();
-        GapScan gapScan = new GapScan(scope, end, writer, getPendingRecordCount(), result -> {
-            if (!nextWriter.equals(writer)) {
-                writer = nextWriter;
-                nextSequence = 0;
-            }
-            onScanned(result, acknowledgedOffset);
-        });
-        if (!nextWriter.equals(writer)) {
-            fenceWriters.add(nextWriter);
-            gapScan.requestMarker(nextWriter);
+    /** Reads the log after {@code end}. {@code acknowledgedOffset} is the broker's answer to the pending batch, or -1. */
+    private void scanLog(long acknowledgedOffset) {
+        scan = startScan(result -> onScanned(result, acknowledgedOffset));
+    }
+
+    /** An incomplete transaction does not stop a partition that is already fenced. */
+    private void onRenewalError(KafkaException error) {
+        if (!(error.getCause() instanceof ConcurrentTransactionsException)) {
+            scope.onError().accept(error);
         }
+    }
+
+    private void switchToBackfillId() {
+        MarkerWriter writer = scope.generation().getBackfillWriter(primary.producerId(), primary.epoch());
+        GapScan gapScan = startScan(result -> {
+            unreadEntriesRemoved |= result.entriesRemoved();
+            producer = writer.getIdentity();
+            nextSequence = 0;
+            onScanned(result, -1);
+        });
+        fenceWriters.add(writer);
+        gapScan.requestMarker(writer);
         scan = gapScan;
     }
 
+    private GapScan startScan(Consumer<GapScan.Result> onResult) {
+        verificationRequired = false;
+        verifiedLeaderEpoch = scope.appender().getLeaderEpoch();
+        operationStartNanos = scheduler.getNanoTime();
+        return new GapScan(
+                scope,
+                primary,
+                new GapScan.WriterState(producer, end, appendLeaderEpoch, pendingRecords, sequenceShared),
+                onResult);
+    }
+
     private void onScanned(GapScan.Result result, long acknowledgedOffset) {
+        unreadEntriesRemoved |= result.entriesRemoved() && !isBackfilling();
         problems.addForeignRecord(result.foreignOffset());
         problems.acceptForeignRecordsBefore(result.logStartOffset());
         if (result.zombieOffset() >= 0) {
@@ -234,15 +271,17 @@ final class FencedLog implements AppendListener {
         }
         if (result.pendingOffset() >= 0) {
             completeBatch(result.pendingOffset());
-        } else if (acknowledgedOffset >= 0 && acknowledgedOffset < result.logStartOffset()) {
+        } else if (!sequenceShared && acknowledgedOffset >= 0 && acknowledgedOffset < result.logStartOffset()) {
             completeBatch(acknowledgedOffset);
         }
         if (pendingBatch == null) {
             end = result.end();
             listener.onIdle(end.offset(), end.leaderEpoch());
         } else if (needsVerification()) {
-            startScan(acknowledgedOffset, writer);
-        } else if (acknowledgedOffset < 0 && !isBackfilling() && isRecent(pendingTimestamp)) {
+            scanLog(acknowledgedOffset);
+        } else if (acknowledgedOffset < 0
+                && !isBackfilling()
+                && isRecent(requireNonNull(pendingRecords).getMaxTimestamp())) {
             scope.appender().append(pendingBatch, this);
         } else {
             scope.requestSuccessor("has a batch with an unknown outcome that the broker might not deduplicate");
@@ -252,6 +291,8 @@ final class FencedLog implements AppendListener {
     private void completeBatch(long baseOffset) {
         ProduceBatch batch = requireNonNull(pendingBatch);
         pendingBatch = null;
+        pendingRecords = null;
+        sequenceShared = false;
         outcomeUnknown = false;
         nextSequence = batch.getNextSequence();
         copiedEndOffset = baseOffset + batch.recordCount();
@@ -259,7 +300,7 @@ final class FencedLog implements AppendListener {
     }
 
     private boolean isBackfilling() {
-        return !writer.equals(scope.generation().getPrimaryWriter());
+        return producer.producerId() != primary.producerId();
     }
 
     private boolean isRecent(long timestamp) {

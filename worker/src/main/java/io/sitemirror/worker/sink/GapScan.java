@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
@@ -7,6 +8,7 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a copy still ends with what its writer last appended or read, and classifies everything after that. A
@@ -20,37 +22,49 @@ final class GapScan extends LogScan {
      * @param pendingOffset base offset of the writer's pending batch
      * @param foreignOffset last offset that another application wrote
      * @param zombieOffset last offset that an earlier generation wrote despite the fence
+     * @param entriesRemoved whether retention or compaction removed an unread entry, which may have been a claim marker
      */
-    record Result(LogPosition end, long logStartOffset, long pendingOffset, long foreignOffset, long zombieOffset) {}
+    record Result(
+            LogPosition end,
+            long logStartOffset,
+            long pendingOffset,
+            long foreignOffset,
+            long zombieOffset,
+            boolean entriesRemoved) {}
+
+    /**
+     * What the writer knows.
+     *
+     * @param end without a leader epoch if it follows a batch of {@code producer}, because produce responses have none
+     * @param appendLeaderEpoch the leader epoch that was verified before that batch was sent
+     * @param pendingRecords the batch that {@code producer} may have appended
+     * @param sequenceShared whether a predecessor may have used the sequence of that batch
+     */
+    record WriterState(
+            ProducerIdentity producer,
+            LogPosition end,
+            int appendLeaderEpoch,
+            @Nullable RecordSelection pendingRecords,
+            boolean sequenceShared) {}
 
     private final Set<Long> markerProducerIds = new HashSet<>();
+    private final WriterState writer;
     private final LogPosition knownEnd;
-    private final MarkerWriter writer;
-    private final int pendingRecordCount;
     private final Consumer<Result> onResult;
     private boolean knownEndConfirmed;
     private boolean highWatermarkAwaited;
+    private boolean entriesRemoved;
+    private long nextOffset;
     private long pendingOffset = -1;
     private long foreignOffset = -1;
     private long zombieOffset = -1;
 
-    /**
-     * Starts the scan.
-     *
-     * @param knownEnd without a leader epoch if it follows a batch of {@code writer}, because produce responses have none
-     * @param pendingRecordCount size of the batch that {@code writer} may have appended, or 0
-     */
-    GapScan(
-            FenceScope scope,
-            LogPosition knownEnd,
-            MarkerWriter writer,
-            int pendingRecordCount,
-            Consumer<Result> onResult) {
-        super(scope);
-        this.knownEnd = knownEnd;
+    GapScan(FenceScope scope, ProducerIdentity primary, WriterState writer, Consumer<Result> onResult) {
+        super(scope, primary);
         this.writer = writer;
-        this.pendingRecordCount = pendingRecordCount;
         this.onResult = onResult;
+        knownEnd = writer.end();
+        nextOffset = knownEnd.offset();
         knownEndConfirmed = knownEnd.leaderEpoch() != LogReader.UNKNOWN_EPOCH;
         startReading();
     }
@@ -67,15 +81,26 @@ final class GapScan extends LogScan {
 
     @Override
     void onBatch(LogBatch batch) {
-        boolean ownRecords = !batch.isMarker() && writer.hasWritten(batch);
+        if (abortIfClaimed(batch)) {
+            return;
+        }
+        entriesRemoved |= batch.baseOffset() > nextOffset;
+        nextOffset = batch.lastOffset() + 1;
+        boolean sameProducer = !batch.isMarker() && batch.isWrittenBy(writer.producer());
         if (!knownEndConfirmed) {
-            knownEndConfirmed = ownRecords && batch.lastOffset() == knownEnd.offset() - 1;
+            knownEndConfirmed = sameProducer && batch.lastOffset() == knownEnd.offset() - 1;
             abortUnlessConfirmed();
-        } else if (ownRecords
-                && pendingOffset < 0
-                && batch.lastOffset() - batch.baseOffset() + 1 == pendingRecordCount) {
+            if (knownEndConfirmed && batch.isWrittenBy(primary) && batch.leaderEpoch() > writer.appendLeaderEpoch()) {
+                abort("has its last batch in leader epoch " + batch.leaderEpoch()
+                        + ", so it may follow a truncation and a claim");
+            }
+        } else if (sameProducer && pendingOffset < 0 && isPendingBatch(batch)) {
             pendingOffset = batch.baseOffset();
-        } else if (!batch.isMarker() && scope.generation().hasProducerId(batch.producerId())) {
+        } else if (sameProducer && mayShareProducer()) {
+            abort("has a batch at offset " + batch.baseOffset() + " that may be another owner's");
+        } else if (!batch.isMarker()
+                && (batch.producerId() == primary.producerId()
+                        || scope.generation().hasProducerId(batch.producerId()))) {
             zombieOffset = batch.lastOffset();
         } else if (batch.isMarker()) {
             markerProducerIds.add(batch.producerId());
@@ -96,8 +121,24 @@ final class GapScan extends LogScan {
         if (!isCancelled()) {
             cancel();
             onResult.accept(new Result(
-                    chunk.nextPosition(), chunk.logStartOffset(), pendingOffset, foreignOffset, zombieOffset));
+                    chunk.nextPosition(),
+                    chunk.logStartOffset(),
+                    pendingOffset,
+                    foreignOffset,
+                    zombieOffset,
+                    entriesRemoved || chunk.nextPosition().offset() > nextOffset));
         }
+    }
+
+    private boolean mayShareProducer() {
+        return writer.sequenceShared() || (entriesRemoved && writer.producer().equals(primary));
+    }
+
+    private boolean isPendingBatch(LogBatch batch) {
+        RecordSelection records = writer.pendingRecords();
+        return records != null
+                && batch.lastOffset() - batch.baseOffset() + 1 == records.getRecordCount()
+                && (!mayShareProducer() || records.matchesBatch(batch));
     }
 
     private void startReading() {
@@ -107,7 +148,7 @@ final class GapScan extends LogScan {
     /** A new leader's high watermark can be below acknowledged records. Until it is not, only ListOffsets fails (KIP-207). */
     private void awaitHighWatermark() {
         highWatermarkAwaited = true;
-        findHighWatermark(unused -> startReading());
+        setRead(scope.findHighWatermark(unused -> startReading()));
     }
 
     private void abortUnlessConfirmed() {

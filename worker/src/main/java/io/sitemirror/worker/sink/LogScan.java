@@ -1,15 +1,14 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
-import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 
@@ -22,12 +21,14 @@ abstract class LogScan implements LogListener, Cancellable {
     private static final long MAX_MARKER_TIMEOUT_MS = 30_000;
 
     final FenceScope scope;
+    final ProducerIdentity primary;
     private final Map<MarkerWriter, Cancellable> missingMarkers = new LinkedHashMap<>();
     private Cancellable read = () -> {};
     private boolean cancelled;
 
-    LogScan(FenceScope scope) {
+    LogScan(FenceScope scope, ProducerIdentity primary) {
         this.scope = scope;
+        this.primary = primary;
     }
 
     abstract void onBatch(LogBatch batch);
@@ -38,7 +39,7 @@ abstract class LogScan implements LogListener, Cancellable {
     @Override
     public final void onChunk(LogChunk chunk) {
         for (LogBatch batch : chunk.batches()) {
-            if (scope.generation().getPrimaryWriter().isFencedBy(batch)) {
+            if (batch.producerId() == primary.producerId() && batch.producerEpoch() > primary.epoch()) {
                 abort("was fenced by producer epoch " + batch.producerEpoch());
             } else {
                 if (batch.isMarker()) {
@@ -77,21 +78,20 @@ abstract class LogScan implements LogListener, Cancellable {
         scope.requestSuccessor(event);
     }
 
+    /** Ends the generation if {@code batch} is another one's claim marker, and returns whether it is. */
+    final boolean abortIfClaimed(LogBatch batch) {
+        boolean claimed =
+                PartitionClaim.isClaimMarker(batch) && !scope.generation().hasProducerId(batch.producerId());
+        if (claimed) {
+            abort("was claimed by another owner at offset " + batch.baseOffset());
+        }
+        return claimed;
+    }
+
     /** Replaces the pending operation, which {@link #cancel} stops. */
     final void setRead(Cancellable newRead) {
         read.cancel();
         read = newRead;
-    }
-
-    final void findHighWatermark(Consumer<Long> onResult) {
-        setRead(scope.context()
-                .reader()
-                .listOffset(
-                        scope.appender().getPartition().topicPartition(),
-                        LogReader.LATEST_TIMESTAMP,
-                        IsolationLevel.READ_UNCOMMITTED,
-                        onResult,
-                        scope.onError()));
     }
 
     final void openCursor(LogPosition position) {

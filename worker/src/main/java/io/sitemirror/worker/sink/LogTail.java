@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A summary of a copy from its last copied batch on, built by adding batches in log order.
  *
- * <p>An origin header does not make a batch a copied one: an application can forward the header, and a log that lost its tail can accept a batch after a gap. A copied batch follows, with no other copied batch in between, a marker or a copied batch of the same producer ID and epoch. Where retention or compaction has removed that predecessor, any marker of the producer ID suffices, because no stock producer writes both markers and non-transactional batches.
+ * <p>An origin header does not make a batch a copied one: an application can forward the header, and a log that lost its tail can accept a batch after a gap. A copied batch follows, with no other copied batch in between, a claim marker, or a marker or a copied batch of the same producer ID and epoch. Where retention or compaction has removed that predecessor, any marker of the producer ID suffices, because no stock producer writes both markers and non-transactional batches.
  */
 final class LogTail {
     private record Producer(long id, short epoch) {}
@@ -25,6 +25,8 @@ final class LogTail {
     private final Set<Long> unfencedProducerIds = new HashSet<>();
     private final Set<Long> markerProducerIds = new HashSet<>();
     private final Set<Producer> markersAfterLastBatch = new HashSet<>();
+    /** The initial sequences of the claim markers after the last batch. */
+    private final Set<Integer> claimSequences = new HashSet<>();
     /** By producer ID, the last offset of the batches that have origin headers but no valid predecessor. */
     private final Map<Long, Long> unexpectedOffsets = new HashMap<>();
 
@@ -72,6 +74,11 @@ final class LogTail {
         complete &= batch.baseOffset() <= nextOffset;
         entriesRemoved |= batch.baseOffset() > nextOffset;
         nextOffset = batch.lastOffset() + 1;
+        if (PartitionClaim.isClaimMarker(batch)) {
+            claimSequences.add(PartitionClaim.getInitialSequence(batch.baseOffset()));
+            markersAfterLastBatch.add(new Producer(batch.producerId(), batch.producerEpoch()));
+            return;
+        }
         if (batch.isMarker()) {
             markerProducerIds.add(batch.producerId());
             markersAfterLastBatch.add(new Producer(batch.producerId(), batch.producerEpoch()));
@@ -100,6 +107,10 @@ final class LogTail {
                 addProducer(batch.producerId(), batch.producerEpoch());
             }
         }
+    }
+
+    long getNextOffset() {
+        return nextOffset;
     }
 
     /** Returns whether the last copied batch, or the entry that validates it, may lie before the start offset. */
@@ -166,7 +177,12 @@ final class LogTail {
 
     private boolean tryAddCopiedBatch(LogBatch batch, OriginHeader firstHeader) {
         Producer producer = new Producer(batch.producerId(), batch.producerEpoch());
-        boolean valid = markersAfterLastBatch.contains(producer)
+        if (claimSequences.contains(batch.baseSequence())) {
+            // The copy may have no marker of this producer ID.
+            markerProducerIds.add(producer.id());
+        }
+        boolean valid = !claimSequences.isEmpty()
+                || markersAfterLastBatch.contains(producer)
                 || producer.equals(lastProducer)
                 || (markerProducerIds.contains(producer.id()) && isNextOriginRecord(firstHeader));
         boolean predecessorKnown = !entriesRemoved && (startsCopy || isLastProducerIdentified());
@@ -185,6 +201,7 @@ final class LogTail {
         foreignOffset = -1;
         entriesRemoved = false;
         complete = true;
+        claimSequences.clear();
         markersAfterLastBatch.clear();
         unexpectedOffsets.clear();
         if (isLastProducerIdentified()) {

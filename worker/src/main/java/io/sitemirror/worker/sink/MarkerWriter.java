@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -19,7 +20,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds one epoch of a transactional ID, and commits empty transactions over the partitions that request a marker.
+ * Holds one epoch of a transactional ID, and ends empty transactions over the partitions that request a marker.
  * Unwritable partitions wait for a later transaction, because one of them would block the transactional ID.
  */
 final class MarkerWriter {
@@ -33,25 +34,30 @@ final class MarkerWriter {
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(200);
 
     private final Set<Request> requests = new LinkedHashSet<>();
-    private final List<Runnable> identityCallbacks = new ArrayList<>();
-    private final List<Consumer<KafkaException>> identityErrorListeners = new ArrayList<>();
+    private final List<IdentityWaiter> identityWaiters = new ArrayList<>();
     private final SinkContext context;
     private final String transactionalId;
+    private final boolean commits;
     private final Consumer<String> onEpochLost;
     private @Nullable ProducerIdentity identity;
     private boolean busy;
     private boolean closed;
 
-    /** Starts to obtain an epoch. {@code onEpochLost} receives the reason why that epoch became unusable. */
-    MarkerWriter(SinkContext context, String transactionalId, Consumer<String> onEpochLost) {
+    /**
+     * Starts to obtain an epoch.
+     *
+     * @param commits whether the transactions are committed or aborted
+     * @param onEpochLost receives the reason why the epoch became unusable
+     */
+    MarkerWriter(SinkContext context, String transactionalId, boolean commits, Consumer<String> onEpochLost) {
         this.context = context;
         this.transactionalId = transactionalId;
+        this.commits = commits;
         this.onEpochLost = onEpochLost;
         initProducer(producer -> {
             identity = producer;
-            identityCallbacks.forEach(Runnable::run);
-            identityCallbacks.clear();
-            identityErrorListeners.clear();
+            identityWaiters.forEach(waiter -> awaitIdentity(waiter.isCancelled(), waiter.callback(), waiter.onError()));
+            identityWaiters.clear();
         });
     }
 
@@ -60,12 +66,11 @@ final class MarkerWriter {
         return requireNonNull(identity);
     }
 
-    /** Runs {@code callback} when the identity is known, which may be inside this call. */
-    void awaitIdentity(Runnable callback, Consumer<KafkaException> onError) {
+    /** Runs {@code callback} when the identity is known, which may be inside this call, unless {@code isCancelled} by then. */
+    void awaitIdentity(BooleanSupplier isCancelled, Runnable callback, Consumer<KafkaException> onError) {
         if (identity == null) {
-            identityErrorListeners.add(onError);
-            identityCallbacks.add(callback);
-        } else {
+            identityWaiters.add(new IdentityWaiter(isCancelled, callback, onError));
+        } else if (!isCancelled.getAsBoolean()) {
             callback.run();
         }
     }
@@ -75,11 +80,11 @@ final class MarkerWriter {
     }
 
     boolean hasWritten(LogBatch batch) {
-        return hasProducerId(batch.producerId()) && getIdentity().epoch() == batch.producerEpoch();
+        return identity != null && batch.isWrittenBy(identity);
     }
 
-    boolean isFencedBy(LogBatch batch) {
-        return hasProducerId(batch.producerId()) && getIdentity().epoch() < batch.producerEpoch();
+    boolean hasOtherIdentityThan(ProducerIdentity producer) {
+        return identity != null && !identity.equals(producer);
     }
 
     boolean isExhausted() {
@@ -113,7 +118,6 @@ final class MarkerWriter {
     void close() {
         closed = true;
         requests.clear();
-        identityErrorListeners.clear();
     }
 
     private void initProducer(Consumer<ProducerIdentity> onSuccess) {
@@ -129,8 +133,8 @@ final class MarkerWriter {
         if (!busy && !requests.isEmpty()) {
             busy = true;
             context.producer()
-                    .refreshMetadata(
-                            () -> awaitIdentity(() -> addPartitions(List.copyOf(requests), Map.of()), error -> {}));
+                    .refreshMetadata(() -> awaitIdentity(
+                            () -> closed, () -> addPartitions(List.copyOf(requests), Map.of()), error -> {}));
         }
     }
 
@@ -159,7 +163,8 @@ final class MarkerWriter {
                         newRejections -> {
                             if (newRejections.isEmpty()) {
                                 context.transactions()
-                                        .endTransaction(getIdentity(), true, () -> onCommit(included), this::onFailure);
+                                        .endTransaction(
+                                                getIdentity(), commits, () -> onCommit(included), this::onFailure);
                             } else {
                                 addPartitions(included, newRejections);
                             }
@@ -189,7 +194,8 @@ final class MarkerWriter {
         KafkaException error =
                 new KafkaException("Transactional ID " + transactionalId + ": " + cause.getMessage(), cause);
         requests.forEach(request -> request.onError.accept(error));
-        identityErrorListeners.forEach(listener -> listener.accept(error));
+        identityWaiters.removeIf(waiter -> waiter.isCancelled().getAsBoolean());
+        identityWaiters.forEach(waiter -> waiter.onError().accept(error));
     }
 
     private void scheduleRetry() {
@@ -200,6 +206,8 @@ final class MarkerWriter {
         busy = false;
         startTransaction();
     }
+
+    private record IdentityWaiter(BooleanSupplier isCancelled, Runnable callback, Consumer<KafkaException> onError) {}
 
     /** Compared by identity, because a partition can have several requests. */
     private static final class Request {

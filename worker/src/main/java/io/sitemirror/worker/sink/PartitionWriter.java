@@ -12,6 +12,7 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
+import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
@@ -63,12 +64,14 @@ final class PartitionWriter implements FencedLog.Listener {
     private @Nullable ShardGeneration generation;
     private @Nullable Session session;
     private Cancellable operation = () -> {};
+    private boolean claimed;
     private int fenceLeaderEpoch;
     private int batchSizeLimit = MAX_BATCH_SIZE;
     /** The size of the last batch if it had several records, otherwise 0. */
     private int splittableSize;
 
     private long backoffMs;
+    private long failureNanos;
     private long progressNanos;
     private long acknowledgedEndOffset;
     private long copyEndOffset;
@@ -109,7 +112,7 @@ final class PartitionWriter implements FencedLog.Listener {
     }
 
     boolean isFenced() {
-        return state != State.DETACHED && state != State.FENCING;
+        return state != State.DETACHED && state != State.FENCING && !claimed;
     }
 
     boolean hasResumePosition() {
@@ -152,21 +155,27 @@ final class PartitionWriter implements FencedLog.Listener {
         detach();
         generation = newGeneration;
         state = State.FENCING;
+        claimed = needsClaim();
         fenceLeaderEpoch = appender.getLeaderEpoch();
         FenceScope scope = new FenceScope(context, newGeneration, appender, problems::setError);
         if (newGeneration.hasWritten(partition.topicPartition())) {
             scope.requestSuccessor("needs a new producer epoch to restart its sequence");
         } else {
             long startNanos = context.scheduler().getNanoTime();
-
-            operation = new FenceScan(
-                    scope, misplacedOffset, getAdoptedEndOffset(), fence -> recoverPosition(scope, fence, startNanos));
+            Function<FencePlan, FenceScan> scanFactory = plan -> new FenceScan(
+                    scope,
+                    plan,
+                    misplacedOffset,
+                    getAdoptedEndOffset(),
+                    fence -> recoverPosition(scope, fence, startNanos));
+            operation = claimed ? new PartitionClaim(scope, scanFactory) : new EpochFence(scope, scanFactory);
         }
     }
 
     /** Leaves the generation. The queue is kept, because the next generation usually resumes where it starts. */
     void detach() {
         state = State.DETACHED;
+        claimed = false;
         operation.cancel();
         if (session != null) {
             session.log().close();
@@ -204,8 +213,15 @@ final class PartitionWriter implements FencedLog.Listener {
         if (state == State.RECOVERING && appender.getLeaderEpoch() > fenceLeaderEpoch) {
             // The new leader may lack the marker that the recovery reads up to.
             attachTo(requireNonNull(generation));
+        } else if (claimed ? !requireNonNull(generation).isPrimaryStalled() : state == State.FENCING && needsClaim()) {
+            attachTo(requireNonNull(generation));
         } else if (session != null) {
             session.log().renewMarkersIfDue(nowNanos, renewalInterval);
+            if (backoffMs > 0 && state == State.IDLE && queue.getCaughtUpNanos() > failureNanos) {
+                // The origin no longer has the record that failed.
+                backoffMs = 0;
+                problems.clearError();
+            }
             // A first attempt that is merely slow ends with its request timeout.
             if (queue.isEmpty()
                     || (backoffMs == 0
@@ -254,6 +270,7 @@ final class PartitionWriter implements FencedLog.Listener {
             continueCopying();
         } else {
             problems.setError(error);
+            failureNanos = context.scheduler().getNanoTime();
             backoffMs = Math.min(
                     Math.max(INITIAL_BACKOFF_MS, 2 * backoffMs),
                     error instanceof RetriableException ? MAX_BACKOFF_MS : MAX_RESUBSCRIBE_BACKOFF_MS);
@@ -270,8 +287,14 @@ final class PartitionWriter implements FencedLog.Listener {
         return requireNonNull(session);
     }
 
+    private boolean needsClaim() {
+        return requireNonNull(generation).isPrimaryStalled() && appender.findWriteError() == null;
+    }
+
     private void recoverPosition(FenceScope scope, FenceScan.Result fence, long fenceStartNanos) {
         state = State.RECOVERING;
+        // A claim still has its timer.
+        operation.cancel();
         problems.addForeignRecord(fence.tail().getForeignOffset());
         LogPosition end = fence.end();
         if (end.offset() <= acknowledgedEndOffset) {

@@ -4,7 +4,11 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -69,6 +73,27 @@ final class RecordSelection {
 
     long getMaxTimestamp() {
         return maxTimestamp;
+    }
+
+    /** Returns whether {@code batch} has exactly these records. */
+    boolean matchesBatch(LogBatch batch) {
+        try (RecordIterator copies = batch.openValidRecords()) {
+            for (Range range : ranges) {
+                for (int index = range.startIndex(); index < range.endIndex(); index++) {
+                    LogRecord copy = copies.readNext();
+                    RecordFingerprint expected =
+                            RecordFingerprint.of(topicId, range.records().get(index));
+                    if (copy == null
+                            || OriginHeader.find(copy.headers())
+                                    .filter(header ->
+                                            RecordFingerprint.of(header, copy).equals(expected))
+                                    .isEmpty()) {
+                        return false;
+                    }
+                }
+            }
+            return copies.readNext() == null;
+        }
     }
 
     ProduceBatch createBatch(ProducerIdentity producer, int baseSequence) {

@@ -1,7 +1,11 @@
 package io.sitemirror.worker.sink;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -10,39 +14,68 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * One epoch of a shard's primary transactional ID, and the backfill IDs that it has initialized.
+ * One epoch of a shard's primary transactional ID, and the backfill and claim IDs that it has initialized.
  *
  * <p>A broker expires a producer by its last batch's timestamp, and then accepts any epoch. The primary ID therefore
  * writes only batches with a recent timestamp. Other batches use a backfill ID that no other generation writes records with, and only its epoch 0. A successor's marker for that ID thus stays its last entry, with a current timestamp. See {@code journal/producer-state-expiry.md}.
  */
 final class ShardGeneration {
-    private final Map<Integer, MarkerWriter> backfillWriters = new TreeMap<>();
+    private final Map<String, MarkerWriter> backfillWriters = new TreeMap<>();
+    private final Deque<MarkerWriter> claimWriters = new ArrayDeque<>();
+    private final Set<TopicPartition> lastClaimPartitions = new HashSet<>();
     private final Set<TopicPartition> writtenPartitions = new HashSet<>();
     private final SinkContext context;
     private final ShardId shard;
+    private final TransactionMonitor monitor;
     private final Consumer<String> onEnd;
     private final MarkerWriter primaryWriter;
     private boolean rotating;
     private boolean closed;
 
-    ShardGeneration(SinkContext context, ShardId shard, Consumer<String> onEnd) {
+    ShardGeneration(SinkContext context, ShardId shard, TransactionMonitor monitor, Consumer<String> onEnd) {
         this.context = context;
         this.shard = shard;
+        this.monitor = monitor;
         this.onEnd = onEnd;
-        primaryWriter = new MarkerWriter(context, shard.getTransactionalId(), this::requestSuccessor);
+        primaryWriter = new MarkerWriter(context, shard.getTransactionalId(), true, this::requestSuccessor);
+    }
+
+    ShardId getShard() {
+        return shard;
     }
 
     MarkerWriter getPrimaryWriter() {
         return primaryWriter;
     }
 
-    /** Returns a new epoch of the backfill ID of the generation {@code epochDistance} primary epochs before this one. */
-    MarkerWriter getBackfillWriter(int epochDistance) {
-        ProducerIdentity primary = primaryWriter.getIdentity();
+    /** Returns a new epoch of the backfill ID of the generation with this primary identity. */
+    MarkerWriter getBackfillWriter(long primaryProducerId, int primaryEpoch) {
         return backfillWriters.computeIfAbsent(
-                primary.epoch() - epochDistance,
-                epoch -> new MarkerWriter(
-                        context, shard.getBackfillId(primary.producerId(), epoch), this::requestSuccessor));
+                shard.getBackfillId(primaryProducerId, primaryEpoch),
+                transactionalId -> new MarkerWriter(context, transactionalId, true, this::requestSuccessor));
+    }
+
+    /** Returns a writer of claim markers that {@code partition} has not used. Partitions share it. */
+    MarkerWriter getUnusedClaimWriter(TopicPartition partition) {
+        if (claimWriters.isEmpty() || lastClaimPartitions.contains(partition)) {
+            claimWriters.add(new MarkerWriter(context, shard.createClaimId(), false, this::requestSuccessor));
+            lastClaimPartitions.clear();
+        }
+        lastClaimPartitions.add(partition);
+        return claimWriters.getLast();
+    }
+
+    /** Returns whether an incomplete transaction keeps the primary ID from writing markers. */
+    boolean isPrimaryStalled() {
+        return monitor.getStalledProducer() != null;
+    }
+
+    /** Ends this generation if the stalled transaction is a later one's, so that only a confirmed owner claims. */
+    void checkStalledProducer() {
+        ProducerIdentity stalled = monitor.getStalledProducer();
+        if (stalled != null && primaryWriter.hasOtherIdentityThan(stalled)) {
+            requestSuccessor("the incomplete transaction has producer epoch " + stalled.epoch());
+        }
     }
 
     boolean hasProducerId(long producerId) {
@@ -81,6 +114,7 @@ final class ShardGeneration {
     }
 
     private Stream<MarkerWriter> streamWriters() {
-        return Stream.concat(Stream.of(primaryWriter), backfillWriters.values().stream());
+        return Stream.of(List.of(primaryWriter), backfillWriters.values(), claimWriters)
+                .flatMap(Collection::stream);
     }
 }

@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import java.util.List;
+import org.apache.kafka.common.Uuid;
 
 /** One shard of the copies of {@code origin}. */
 record ShardId(String origin, int index) {
@@ -14,6 +15,11 @@ record ShardId(String origin, int index) {
     /** Returns the backfill transactional ID of the generation with this primary identity. It is a stored format too. */
     String getBackfillId(long primaryProducerId, int primaryEpoch) {
         return getTransactionalId() + ".backfill-" + primaryProducerId + "-" + primaryEpoch;
+    }
+
+    /** Returns an unused transactional ID for a {@link PartitionClaim}. It writes no records, so no successor needs it. */
+    String createClaimId() {
+        return getTransactionalId() + ".claim-" + Uuid.randomUuid();
     }
 
     boolean isOwnedBy(WorkerInfo worker, SiteAssignment assignment) {

@@ -23,6 +23,7 @@ final class ShardWriter {
     private final AppendScheduler appendScheduler;
     private final FlowCounters counters;
     private final ShardId shard;
+    private final TransactionMonitor monitor;
     private @Nullable ShardGeneration generation;
     private long generationStartNanos;
     private boolean closed;
@@ -32,6 +33,7 @@ final class ShardWriter {
         this.appendScheduler = appendScheduler;
         this.counters = counters;
         this.shard = shard;
+        monitor = new TransactionMonitor(context, shard.getTransactionalId());
         startGeneration();
     }
 
@@ -56,7 +58,11 @@ final class ShardWriter {
             allFenced &= partition.isFenced();
         }
         if (generation != null && allFenced) {
+            monitor.reset();
             generation.rotateExhaustedProducerId();
+        } else if (generation != null) {
+            monitor.pollCoordinator();
+            generation.checkStalledProducer();
         }
     }
 
@@ -90,7 +96,7 @@ final class ShardWriter {
 
     private void startGeneration() {
         generationStartNanos = context.scheduler().getNanoTime();
-        ShardGeneration newGeneration = new ShardGeneration(context, shard, this::onGenerationEnd);
+        ShardGeneration newGeneration = new ShardGeneration(context, shard, monitor, this::onGenerationEnd);
         generation = newGeneration;
         partitions.values().forEach(partition -> partition.attachTo(newGeneration));
     }

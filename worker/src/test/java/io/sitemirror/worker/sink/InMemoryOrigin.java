@@ -19,7 +19,9 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ final class InMemoryOrigin {
 
     private final Map<Integer, List<OriginRecord>> recordsByPartition = new HashMap<>();
     private final Set<Subscription> subscriptions = new LinkedHashSet<>();
+    private final Set<OriginRecord> compactedRecords = Collections.newSetFromMap(new IdentityHashMap<>());
     private Uuid topicId = new Uuid(1, 1);
     private String codec = "none";
     private volatile boolean heartbeatsSuspended;
@@ -67,6 +70,15 @@ final class InMemoryOrigin {
         recordsByPartition.put(partition, new ArrayList<>(records));
         leaderEpoch = newLeaderEpoch;
         subscriptions.forEach(Subscription::scheduleDelivery);
+    }
+
+    /** Stops delivering {@code record}, which stays in {@link #getRecords}. */
+    synchronized void compactRecord(OriginRecord record) {
+        compactedRecords.add(record);
+    }
+
+    synchronized boolean isCompacted(OriginRecord record) {
+        return compactedRecords.contains(record);
     }
 
     synchronized int getSubscribeCount() {
@@ -215,7 +227,7 @@ final class InMemoryOrigin {
                 return;
             }
             List<OriginRecord> records = log.stream()
-                    .filter(record -> record.offset() >= position.offset())
+                    .filter(record -> record.offset() >= position.offset() && !isCompacted(record))
                     .limit(MAX_BLOCK_RECORD_COUNT)
                     .toList();
             if (!records.isEmpty()) {

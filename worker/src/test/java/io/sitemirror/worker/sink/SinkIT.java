@@ -12,12 +12,14 @@ import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
+import io.sitemirror.worker.kafka.produce.IncompleteTransactions;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.testing.TestTopics;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -33,8 +35,10 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -138,6 +142,46 @@ class SinkIT {
         assertThat(problems.getProblems())
                 .extracting(Problem::kind)
                 .doesNotContain(PartitionProblems.DUPLICATE_RECORDS);
+    }
+
+    @Test
+    void copiesOnceThroughTakeoversWhileTransactionsStayIncomplete() throws Exception {
+        closeClients();
+        // The shards' transactional IDs become unusable, so the broker cannot be the shared one.
+        try (EmbeddedKafka cluster = new EmbeddedKafka(1, Map.of())) {
+            createCopy(cluster);
+            SinkTask firstOwner = startOwner();
+            appendUntil(() -> hasCopied(firstOwner), 0);
+            TopicIdPartition rejectingPartition =
+                    TestTopics.createTopic(admin, new NewTopic("rejecting", 1, (short) 1));
+            for (int shard = 0; shard < owners.size(); shard++) {
+                IncompleteTransactions.commitWithRejectedMarker(
+                        eventLoops.get(0),
+                        new ShardId(InMemoryOrigin.SITE, shard).getTransactionalId(),
+                        rejectingPartition);
+            }
+
+            for (int takeover = 0; takeover < 2; takeover++) {
+                SinkTask task = startOwner();
+                appendUntil(() -> hasCopied(task), 0);
+            }
+
+            admin.deleteTopics(List.of(rejectingPartition.topic())).all().get();
+            assertCopyEqualsOrigin("read_committed");
+            assertCopyEqualsOrigin("read_uncommitted");
+            assertThat(admin.listTransactions().all().get())
+                    .filteredOn(listing -> listing.state() == TransactionState.PREPARE_COMMIT)
+                    .hasSize(owners.size());
+
+            // These records need the transactions, which the coordinator completes when it loads them.
+            appendUntil(() -> true, 3);
+            cluster.getCluster().brokers().values().forEach(broker -> {
+                broker.shutdown();
+                broker.startup();
+            });
+            assertCopyEqualsOrigin("read_uncommitted");
+            closeClients();
+        }
     }
 
     @Test

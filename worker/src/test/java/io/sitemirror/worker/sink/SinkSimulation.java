@@ -7,6 +7,7 @@ import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
+import io.sitemirror.worker.testing.SimulatedTransactionCoordinator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,9 @@ final class SinkSimulation {
     private final List<Worker> workers = new ArrayList<>();
     private final Random random;
     private final SinkFixture fixture;
-    private final double oldTimestampProbability;
+    private final boolean reachesReservedEpochs;
+    private Runnable additionalFault = () -> {};
+    private double oldTimestampProbability;
 
     SinkSimulation(long seed, Consumer<SinkFixture> customizer) {
         random = new Random(new SplittableRandom(seed).nextLong());
@@ -36,7 +39,8 @@ final class SinkSimulation {
         fixture.cluster.setFaultProbability(chooseFrom(List.of(0.0, 0.02, 0.1)));
         fixture.cluster.setProducerExpiration(chooseFrom(List.of(Duration.ofSeconds(40), Duration.ofDays(1))));
         fixture.cluster.getCoordinator().setMarkerLossProbability(chooseFrom(List.of(0.0, 0.2)));
-        if (random.nextInt(5) == 0) {
+        reachesReservedEpochs = random.nextInt(5) == 0;
+        if (reachesReservedEpochs) {
             fixture.cluster
                     .getCoordinator()
                     .setNextEpoch(
@@ -57,6 +61,7 @@ final class SinkSimulation {
             appendRecords();
             fixture.simulation.advanceTime(Duration.ofNanos(random.nextInt(8_000_000)));
             injectFault();
+            additionalFault.run();
             fixture.advanceMillis(random.nextInt(random.nextBoolean() ? 20 : 800));
             IntStream.range(0, PARTITION_COUNT).forEach(this::assertCopyIsPrefix);
         }
@@ -64,11 +69,54 @@ final class SinkSimulation {
 
     void runFaultsAndRecovery() {
         runFaults();
+        endFaults();
+        fixture.assertCopiesComplete();
+        assertNoProblemRemains();
+    }
+
+    /** Adds dropped markers, and origin compaction, which gives two owners different batches for one position. Only old timestamps and reserved epochs may need the coordinator's restart. */
+    void runWithDroppedMarkers() {
+        SimulatedTransactionCoordinator coordinator = fixture.cluster.getCoordinator();
+        oldTimestampProbability = chooseFrom(List.of(0.0, 0.0, 0.0, 0.02, 0.3));
+        double dropProbability = chooseFrom(List.of(0.03, 0.15));
+        double restartProbability = chooseFrom(List.of(0.0, 0.01, 0.03));
+        coordinator.setMarkerDropFilter((transactionalId, partition) -> random.nextDouble() < dropProbability);
+        additionalFault = () -> {
+            List<OriginRecord> records = fixture.origin.getRecords(random.nextInt(PARTITION_COUNT));
+            if (records.size() > 1) {
+                fixture.origin.compactRecord(records.get(Math.max(0, records.size() - 2 - random.nextInt(4))));
+            }
+            if (random.nextDouble() < restartProbability) {
+                coordinator.resendDroppedMarkers();
+            }
+        };
+        runFaults();
+        coordinator.setMarkerDropFilter((transactionalId, partition) -> false);
+        boolean timestampsAge = fixture.cluster.getProducerExpiration().toHours() == 0;
+        boolean mayNeedCompletion = oldTimestampProbability > 0 || timestampsAge || reachesReservedEpochs;
+        if (mayNeedCompletion) {
+            coordinator.resendDroppedMarkers();
+        }
+        endFaults();
+        if (mayNeedCompletion && coordinator.hasDroppedMarkers()) {
+            return;
+        }
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            assertThat(assertCopyIsPrefix(partition))
+                    .as("missing records after %s, with %s", describeLog(partition), fixture.problems.getProblems())
+                    .isZero();
+        }
+        assertNoProblemRemains();
+    }
+
+    private void endFaults() {
         fixture.cluster.setFaultProbability(0);
         fixture.cluster.getCoordinator().setMarkerLossProbability(0);
         fixture.advanceMillis(45_000);
         IntStream.range(0, PARTITION_COUNT).forEach(this::assertCopyIsPrefix);
-        fixture.assertCopiesComplete();
+    }
+
+    private void assertNoProblemRemains() {
         assertThat(fixture.origin.getOutstandingCredit()).isZero();
         assertThat(fixture.problems.getProblems())
                 .filteredOn(problem -> !problem.kind().equals(PartitionProblems.COPY_TRUNCATED))
@@ -150,16 +198,22 @@ final class SinkSimulation {
         workers.forEach(worker -> scheduleWithin(random.nextBoolean() ? 10 : 2_000, worker.membership()::refreshView));
     }
 
-    private void assertCopyIsPrefix(int partition) {
-        List<OriginHeader> copied = fixture.getCopiedHeaders(partition);
-        List<OriginRecord> expected = fixture.origin.getRecords(partition);
+    /** Returns the number of records that the copy still lacks. It may lack compacted ones anywhere. */
+    private int assertCopyIsPrefix(int partition) {
+        List<Long> copied = fixture.getCopiedHeaders(partition).stream()
+                .map(OriginHeader::offset)
+                .toList();
+        List<Long> expected = fixture.origin.getRecords(partition).stream()
+                .filter(record -> !fixture.origin.isCompacted(record) || copied.contains(record.offset()))
+                .map(OriginRecord::offset)
+                .toList();
         for (int index = 0; index < copied.size(); index++) {
-            if (index >= expected.size()
-                    || copied.get(index).offset() != expected.get(index).offset()) {
+            if (index >= expected.size() || !copied.get(index).equals(expected.get(index))) {
                 throw new AssertionError("Partition %d is not a prefix of its origin at index %d: %s"
                         .formatted(partition, index, describeLog(partition)));
             }
         }
+        return expected.size() - copied.size();
     }
 
     /** Lists each batch as producer ID, epoch and origin offsets; a marker has no offsets. */

@@ -18,6 +18,11 @@ class SinkSimulationTest {
     }
 
     @Test
+    void copiesEveryRecordOnceAndInOrderDespiteIncompleteTransactions() {
+        Seeds.runAll(seed -> new SinkSimulation(seed, fixture -> {}).runWithDroppedMarkers());
+    }
+
+    @Test
     void formerOwnerDoesNotReportSuccessorWithNewProducerIdAsForeign() {
         new SinkSimulation(8957, fixture -> {}).runFaultsAndRecovery();
     }

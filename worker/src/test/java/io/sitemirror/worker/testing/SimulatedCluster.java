@@ -5,9 +5,12 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
@@ -31,6 +34,7 @@ public final class SimulatedCluster {
     private Duration replicationDelay = Duration.ZERO;
     private double faultProbability;
     private boolean leaderEpochsFrozen;
+    private Executor nextProduceSender = Runnable::run;
 
     public SimulatedCluster(ManualScheduler simulation, Random random) {
         this.simulation = simulation;
@@ -76,6 +80,19 @@ public final class SimulatedCluster {
     /** Makes produce clients keep the leader epochs that they last saw, as stale metadata does. */
     public void freezeLeaderEpochs() {
         leaderEpochsFrozen = true;
+    }
+
+    /** Holds back the next produce request without a timeout, and returns the task that sends it. */
+    public Runnable delayNextProduceRequest() {
+        Queue<Runnable> requests = new ArrayDeque<>();
+        nextProduceSender = requests::add;
+        return () -> requests.remove().run();
+    }
+
+    void submitProduceRequest(Runnable sendRequest) {
+        Executor sender = nextProduceSender;
+        nextProduceSender = Runnable::run;
+        sender.execute(sendRequest);
     }
 
     boolean areLeaderEpochsFrozen() {

@@ -39,7 +39,7 @@ public final class SimulatedLog {
         LEADERLESS
     }
 
-    private record Entry(LogBatch batch, int baseSequence, int nextSequence, long timestamp) {}
+    private record Entry(LogBatch batch, int nextSequence, long timestamp) {}
 
     private static final class ProducerEntry {
         final ArrayDeque<Entry> recentBatches = new ArrayDeque<>();
@@ -131,7 +131,7 @@ public final class SimulatedLog {
     public void appendMarker(ProducerIdentity producer, boolean commit) {
         if (!isFenced(producer)) {
             LogBatch.Kind kind = commit ? LogBatch.Kind.COMMIT_MARKER : LogBatch.Kind.ABORT_MARKER;
-            addEntry(new Entry(createBatch(producer, kind, "none", List.of()), -1, -1, clock.getCurrentTimeMillis()));
+            addEntry(new Entry(createBatch(producer, -1, kind, "none", List.of()), -1, clock.getCurrentTimeMillis()));
         }
     }
 
@@ -150,7 +150,7 @@ public final class SimulatedLog {
             int expectedSequence = 0;
             if (state.epoch == batch.producer().epoch()) {
                 for (Entry entry : state.recentBatches) {
-                    if (entry.baseSequence() == batch.baseSequence()
+                    if (entry.batch().baseSequence() == batch.baseSequence()
                             && entry.nextSequence() == batch.getNextSequence()) {
                         return entry.batch().baseOffset();
                     }
@@ -229,11 +229,8 @@ public final class SimulatedLog {
 
     /** Removes the records that {@code isObsolete} selects, as compaction does. Their batches remain, possibly empty. */
     public void compact(Predicate<LogRecord> isObsolete) {
-        entries.replaceAll(entry -> new Entry(
-                filterRecords(entry.batch(), isObsolete.negate()),
-                entry.baseSequence(),
-                entry.nextSequence(),
-                entry.timestamp()));
+        entries.replaceAll(entry ->
+                new Entry(filterRecords(entry.batch(), isObsolete.negate()), entry.nextSequence(), entry.timestamp()));
     }
 
     /** Answers OffsetsForLeaderEpoch. */
@@ -257,6 +254,7 @@ public final class SimulatedLog {
                 batch.leaderEpoch(),
                 batch.producerId(),
                 batch.producerEpoch(),
+                batch.baseSequence(),
                 batch.kind(),
                 batch.codec(),
                 batch.size(),
@@ -342,11 +340,12 @@ public final class SimulatedLog {
                     endOffset + stored.size(), record.timestamp(), record.key(), record.value(), record.headers()));
             maxTimestamp = Math.max(maxTimestamp, record.timestamp());
         }
-        addEntry(new Entry(createBatch(producer, kind, codec, stored), baseSequence, nextSequence, maxTimestamp));
+        addEntry(new Entry(createBatch(producer, baseSequence, kind, codec, stored), nextSequence, maxTimestamp));
         return stored.get(0).offset();
     }
 
-    private LogBatch createBatch(ProducerIdentity producer, LogBatch.Kind kind, String codec, List<LogRecord> records) {
+    private LogBatch createBatch(
+            ProducerIdentity producer, int baseSequence, LogBatch.Kind kind, String codec, List<LogRecord> records) {
         int size = ProduceBatch.HEADER_SIZE;
         for (LogRecord record : records) {
             size += ProduceBatch.getMaxRecordSize(record.key(), record.value(), record.headers());
@@ -357,6 +356,7 @@ public final class SimulatedLog {
                 getLeaderEpoch(),
                 producer.producerId(),
                 producer.epoch(),
+                baseSequence,
                 kind,
                 codec,
                 size,

@@ -60,7 +60,7 @@ final class SimulatedProduceClient implements ProduceClient {
             @Override
             public void append(ProduceBatch batch, AppendListener listener) {
                 int leaderEpoch = findCurrentEpoch();
-                cluster.sendRequest(
+                cluster.submitProduceRequest(() -> cluster.sendRequest(
                         process,
                         () -> findLog()
                                 .orElseThrow(this::createMissingTopicError)
@@ -73,7 +73,7 @@ final class SimulatedProduceClient implements ProduceClient {
                             } else {
                                 listener.onRejected(error);
                             }
-                        });
+                        }));
             }
 
             private Optional<SimulatedLog> findLog() {

@@ -86,6 +86,10 @@ public final class SimulatedTransactionCoordinator {
         droppedMarkers.clear();
     }
 
+    public boolean hasDroppedMarkers() {
+        return !droppedMarkers.isEmpty();
+    }
+
     /** Lets the next EndTxn request time out, and returns the task that delivers it to the coordinator. */
     public Runnable delayNextEndRequest() {
         CompletableFuture<Void> delivery = new CompletableFuture<>();
@@ -200,7 +204,9 @@ public final class SimulatedTransactionCoordinator {
                 }
                 if (health == SimulatedLog.Health.WRITABLE
                         && (log.isFenced(identity) || dropsMarker.test(identity.transactionalId(), partition))) {
-                    droppedMarkers.add(() -> sendMarker(partition, identity, commit));
+                    // After loseEpochs, the prepared transaction is an earlier one, which partitions may reject
+                    // forever.
+                    droppedMarkers.add(() -> sendMarker(partition, producer, commit));
                     return;
                 }
                 if (health == SimulatedLog.Health.WRITABLE

@@ -132,6 +132,7 @@ final class FetchedPartition {
                 batch.partitionLeaderEpoch(),
                 batch.producerId(),
                 batch.producerEpoch(),
+                batch.baseSequence(),
                 kind,
                 batch.compressionType().name,
                 batch.sizeInBytes(),

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.fetch;
 
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -11,6 +12,7 @@ import org.apache.kafka.common.record.internal.DefaultRecord;
  * @param baseOffset may precede the cursor's offset; the records before that offset are omitted
  * @param lastOffset the batch's last offset, even if compaction removed that record
  * @param producerId -1 if the producer was not idempotent
+ * @param baseSequence -1 for a marker, or if the producer was not idempotent
  * @param codec name of the compression type, such as {@code none} or {@code lz4}
  * @param size stored size in bytes
  * @param records opens an iterator over the records; a marker has none
@@ -21,6 +23,7 @@ public record LogBatch(
         int leaderEpoch,
         long producerId,
         short producerEpoch,
+        int baseSequence,
         Kind kind,
         String codec,
         int size,
@@ -40,13 +43,19 @@ public record LogBatch(
         return kind == Kind.COMMIT_MARKER || kind == Kind.ABORT_MARKER;
     }
 
+    /** Returns whether this batch has the producer ID and epoch of {@code producer}. */
+    public boolean isWrittenBy(ProducerIdentity producer) {
+        return producerId == producer.producerId() && producerEpoch == producer.epoch();
+    }
+
     /** Returns this batch without the first of its records, which must be decodable. */
     public LogBatch skipFirstRecord() {
-        return new LogBatch(baseOffset, lastOffset, leaderEpoch, producerId, producerEpoch, kind, codec, size, () -> {
-            RecordIterator iterator = records.get();
-            iterator.readNext();
-            return iterator;
-        });
+        return new LogBatch(
+                baseOffset, lastOffset, leaderEpoch, producerId, producerEpoch, baseSequence, kind, codec, size, () -> {
+                    RecordIterator iterator = records.get();
+                    iterator.readNext();
+                    return iterator;
+                });
     }
 
     /** Opens an iterator that ends at the first undecodable record, which only another application can have written. */

@@ -1,0 +1,46 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
+import io.sitemirror.worker.runtime.Cancellable;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Fences one partition with the generation's own primary epoch. */
+final class EpochFence implements Cancellable {
+    private final FenceScope scope;
+    private final MarkerWriter writer;
+    private final Function<FencePlan, FenceScan> scanFactory;
+    private Cancellable operation;
+    private boolean cancelled;
+
+    EpochFence(FenceScope scope, Function<FencePlan, FenceScan> scanFactory) {
+        this.scope = scope;
+        this.scanFactory = scanFactory;
+        writer = scope.generation().getPrimaryWriter();
+        // This also proves that the leader has created the log. An earlier marker can stall the coordinator.
+        operation = scope.findHighWatermark(this::findProducerStates);
+    }
+
+    @Override
+    public void cancel() {
+        cancelled = true;
+        operation.cancel();
+    }
+
+    private void findProducerStates(long endOffset) {
+        operation = scope.findProducerStates(states -> writer.awaitIdentity(
+                () -> cancelled, () -> startScanIfEpochIsUnused(states, endOffset), scope.onError()));
+    }
+
+    /** A coordinator that lost its log's tail issues epochs again. The marker of an equal epoch fences nobody, and that of a lower one is rejected, after which the coordinator never completes the transaction. */
+    private void startScanIfEpochIsUnused(Map<Long, ProducerState> states, long endOffset) {
+        ProducerIdentity primary = writer.getIdentity();
+        ProducerState state = states.get(primary.producerId());
+        if (state != null && state.epoch() >= primary.epoch()) {
+            scope.requestSuccessor("already has producer epoch " + state.epoch());
+        } else {
+            operation = scanFactory.apply(new FencePlan(writer, primary, 0, primary.epoch() - 1, endOffset, null));
+        }
+    }
+}
