@@ -91,4 +91,16 @@ showed, in 1 of 15,000 seeds, that a former owner reported a successor with anot
   until [claims](incomplete-transactions.md) were added. That only a higher epoch can exclude a former owner was a wrong guess.
 - **Records deleted before their progress is stored.** The log start shows how many offsets are gone, but not which were
   markers or what their origin offsets were. Storing each batch's intent first would add a replicated write before every
-  append and still not show whether the batch arrived. They are copied again, with `duplicate_records`.
+  append and still not show whether the batch arrived. They are copied again, with `possible_duplicates`.
+
+## Incidents that said too much
+
+The third [independent check](independent-promise-check.md) got 137 `duplicate_records` without a duplicate, and 67
+`records_lost` for offsets that held no committed record.
+
+| Incident | What a worker can know | Change |
+|---|---|---|
+| `duplicate_records` for deleted offsets beyond the syncs | A repeated or delayed marker on an idle partition is not read until the next append. After its deletion it looks like a record. But if the origin has nothing after the resume position, nothing is copied twice. | Reported at the first append, only if the stream has not caught up before it, and as `possible_duplicates` |
+| `records_lost` | A source already advances the position over the aborted records and markers that it reads. Kafka keeps nothing about deleted offsets that nobody read. | Renamed to `offsets_deleted`; the text names both possibilities |
+
+The first report is lost if the shard moves again before that append, because the syncs then cover the deleted offsets.

@@ -32,7 +32,7 @@ class TopicFaultsIT extends ThreeSiteTestBase {
         testbed.startSite(Testbed.HARBOR);
 
         harbor.assertValues("north.expired", 0, "0", "3");
-        harbor.waitForLostOffsets("records_lost", "north.expired-0", 1, 2);
+        harbor.waitForLostOffsets("offsets_deleted", "north.expired-0", 1, 2);
     }
 
     @Test

@@ -20,17 +20,23 @@ import org.jspecify.annotations.Nullable;
 /** What stops one partition, and what it has lost, as operators see it. */
 final class PartitionProblems {
     static final String BLOCKED = "partition_blocked";
-    static final String RECORDS_LOST = "records_lost";
+    static final String OFFSETS_DELETED = "offsets_deleted";
     static final String ORIGIN_DIVERGED = "origin_diverged";
     static final String ORIGIN_UNVERIFIED = "origin_unverified";
     static final String ORIGIN_RECREATED = "origin_recreated";
     static final String COPY_TRUNCATED = "copy_truncated";
     static final String DUPLICATE_RECORDS = "duplicate_records";
+    static final String POSSIBLE_DUPLICATES = "possible_duplicates";
 
     /** A retriable error is reported only after this time, which exceeds a leader election. */
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
 
     private static final Duration INCIDENT_RETENTION = Duration.ofHours(1);
+    private static final String DUPLICATES_FIX =
+            "Deduplicate by the " + OriginHeader.KEY + " header, or delete the copy so that it is rebuilt.";
+
+    /** Offsets of a copy that were deleted before they were in the offset syncs, as found at {@code foundNanos}. */
+    record DeletedTail(long startOffset, long endOffset, long foundNanos) {}
 
     private final Map<String, Cancellable> incidentTimers = new HashMap<>();
     private final Scheduler scheduler;
@@ -102,11 +108,12 @@ final class PartitionProblems {
         }
     }
 
-    void reportRecordsLost(long firstOffset, long endOffset) {
-        registry.countLostOffsets(RECORDS_LOST, Math.max(0, endOffset - firstOffset));
+    void reportOffsetsDeleted(long firstOffset, long endOffset) {
+        registry.countLostOffsets(OFFSETS_DELETED, Math.max(0, endOffset - firstOffset));
         reportIncident(
-                RECORDS_LOST,
-                "The origin deleted offsets %d to %d before they were copied.".formatted(firstOffset, endOffset - 1),
+                OFFSETS_DELETED,
+                "The origin deleted offsets %d to %d before copying reached them. Any committed records among them are missing from the copy; they may also have held only markers or aborted records."
+                        .formatted(firstOffset, endOffset - 1),
                 "Raise the origin topic's retention above the longest outage plus its recovery time.");
     }
 
@@ -145,10 +152,15 @@ final class PartitionProblems {
     }
 
     void reportDuplicates(String cause) {
+        reportIncident(DUPLICATE_RECORDS, cause, DUPLICATES_FIX);
+    }
+
+    void reportPossibleDuplicates(DeletedTail tail, long originOffset) {
         reportIncident(
-                DUPLICATE_RECORDS,
-                cause,
-                "Deduplicate by the " + OriginHeader.KEY + " header, or delete the copy so that it is rebuilt.");
+                POSSIBLE_DUPLICATES,
+                "The copy's offsets %d to %d were deleted before they were in the offset syncs. Unless they held only markers, their records are copied again, from origin offset %d on."
+                        .formatted(tail.startOffset(), tail.endOffset() - 1, originOffset),
+                DUPLICATES_FIX);
     }
 
     /** Clears {@link #BLOCKED}. Incidents stay until they expire, because the next owner cannot detect them again. */

@@ -9,6 +9,7 @@ import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.sink.PartitionProblems.DeletedTail;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
@@ -63,6 +64,7 @@ final class PartitionWriter implements FencedLog.Listener {
     private State state = State.DETACHED;
     private @Nullable ShardGeneration generation;
     private @Nullable Session session;
+    private @Nullable DeletedTail deletedTail;
     private Cancellable operation = () -> {};
     private boolean claimed;
     private int fenceLeaderEpoch;
@@ -330,10 +332,19 @@ final class PartitionWriter implements FencedLog.Listener {
                     "The copy lost its producer state and accepted a batch out of order, which ends at offset "
                             + tail.getMisplacedOffset() + ". Copying resumes from the records before that batch.");
         } else if (tail.getCopiedEndOffset() == 0 && fence.deletedEndOffset() > recorder.getStoredEndOffset()) {
-            problems.reportDuplicates(
-                    "Offsets %d to %d were deleted before they were in the offset syncs. They may have been only markers; any records among them are copied again."
-                            .formatted(recorder.getStoredEndOffset(), fence.deletedEndOffset() - 1));
+            deletedTail = new DeletedTail(
+                    recorder.getStoredEndOffset(),
+                    fence.deletedEndOffset(),
+                    context.scheduler().getNanoTime());
         }
+    }
+
+    /** If the origin had no record after the resume position, no deleted record can be copied again. */
+    private void reportDeletedTail() {
+        if (deletedTail != null && queue.getCaughtUpNanos() <= deletedTail.foundNanos()) {
+            problems.reportPossibleDuplicates(deletedTail, queue.getNextOffset());
+        }
+        deletedTail = null;
     }
 
     private long getAdoptedEndOffset() {
@@ -386,6 +397,7 @@ final class PartitionWriter implements FencedLog.Listener {
             state = State.BUSY;
             current.log().verifyLog();
         } else if (queue.advanceToRecords(current.recorder())) {
+            reportDeletedTail();
             state = State.SCHEDULED;
             appendScheduler.scheduleAppend(this::appendBatch, appender.getLeaderId(), queue.getSize());
         } else if (divergence != null) {

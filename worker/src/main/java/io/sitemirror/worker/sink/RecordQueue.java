@@ -106,7 +106,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
 
     @Override
     public void onRecordsLost(long firstLostOffset, OriginPosition nextPosition) {
-        problems.reportRecordsLost(firstLostOffset, nextPosition.offset());
+        problems.reportOffsetsDeleted(firstLostOffset, nextPosition.offset());
         addEntry(new Discontinuity(nextPosition, true, null));
     }
 

@@ -57,7 +57,7 @@ class HttpEndpointsIT {
                 new WorkerReporter(() -> SAMPLE, problems));
         endpoints = HttpEndpoints.bind(new HostPort("127.0.0.1", 0));
         endpoints.serve(status, groupId -> new Table(List.of("Group"), List.of(List.of(groupId))));
-        problems.countLostOffsets("records_lost", 1);
+        problems.countLostOffsets("offsets_deleted", 1);
         problems.report("partition_blocked", "<img src=x>-0", "Too large.", "Raise the limit.");
     }
 

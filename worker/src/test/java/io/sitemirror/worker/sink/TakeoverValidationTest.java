@@ -124,7 +124,19 @@ class TakeoverValidationTest {
 
         copyAndCrash(0, false);
 
-        assertOnlyProblem(PartitionProblems.DUPLICATE_RECORDS);
+        assertOnlyProblem(PartitionProblems.POSSIBLE_DUPLICATES);
+    }
+
+    @Test
+    void reportsNothingIfOnlyAnUnrecordedMarkerOfAnIdleCopyWasDeleted() {
+        copyAndCrash(2, false);
+        log.appendMarker(new ProducerIdentity("", 999_999, (short) 1), true);
+        log.deleteRecordsBefore(Long.MAX_VALUE);
+
+        copyAndCrash(2, false);
+
+        fixture.assertCopiesComplete();
+        assertThat(fixture.problems.getProblems()).isEmpty();
     }
 
     @ParameterizedTest
