@@ -44,3 +44,32 @@ first kept three objects per queued record instead; 4bb6f39 removed those. Neith
 A two-core worker that took over half of a killed one's shards paused for 28% of the time. With `GCTimeRatio=1` its heap stayed near 900 MB for 560 MB of
 live data, and six collector threads shared two cores. The ratio is now 6, and the thread count is the JVM's default except in the testbed.
 The gain was not measured by itself. At the full load on one machine, RSS after a backlog was 1.01 and 1.06 GB against 0.97, with other changes.
+
+## 40 brokers
+
+In the [30-minute run](scaling.md#the-30-minute-run), one of Harbor's workers went from 0.8 to 1.9 GB within 15 s of the link's return, and then stayed
+near 2.0 GB. A worker that started in the middle of the same backlog stayed at 1.0 GB. So the backlog's size was not the cause.
+
+A reader has two catch-up connections and one session per broker, and each could be receiving 3 MiB: 360 MiB at 40 brokers. Admission does not
+bound that, because a reservation expires after 100 ms so that a dead broker delays nobody. Slow responses therefore admit more fetches, and
+those that arrive at a full buffer are discarded. The pauses then make G1 grow the heap.
+
+| Option | Outcome |
+|---|---|
+| Reservations that do not expire, or a limit on concurrent fetches | Not built: a frozen broker would hold them. |
+| A bounded pool in Kafka's selector | Not built: it mutes all connections of the thread, including those of live partitions. |
+| **A response limit of 12 MiB divided by the brokers** | At most 36 MiB at 40 brokers, and no change up to four. |
+
+One pair of runs on the same machines. Harbor had 40 one-vCPU brokers and one two-core worker, for 6,000 records/s on 600 partitions per site and
+a 120 s outage. The second build also had the [readiness](readiness.md) change.
+
+| Harbor's worker | 3 MiB | 0.3 MiB |
+|---|---|---|
+| Largest heap | 816 MiB | 664 MiB |
+| Peak RSS, with native memory tracking | 1,165 MiB | 1,017 MiB |
+| Pauses in the first 22 s of the backlog | 3.0 s | 1.5 s |
+| Time to send its backlog | 33 s | 22 s |
+
+Late in the second backlog 151 MB were live. The rest of the RSS is the minimum heap of 640 MiB, 230 MiB that the JVM tracks outside it, and about 130 MiB that
+it does not. Wrong guess: that connections were expensive. Their largest part, Kafka's table of API versions, took about 10 MB. A reproduction with 40 brokers on six
+local cores failed, because those could not carry the load.

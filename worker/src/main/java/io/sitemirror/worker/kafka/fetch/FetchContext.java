@@ -39,6 +39,14 @@ final class FetchContext {
     /** The concurrent fetches that are divided among few brokers, because each then supplies much of a link. */
     private static final int TOTAL_CATCH_UP_FETCHER_COUNT = 18;
 
+    /** Below half of the G1 region size in {@code bin/worker.jvm-options}, so that a response is not humongous. */
+    private static final int MAX_RESPONSE_BYTES = 3 << 20;
+
+    private static final int MIN_RESPONSE_LIMIT_BYTES = 128 << 10;
+
+    /** One response of every broker together. All connections can be receiving one at the same time. */
+    private static final int TOTAL_RESPONSE_BYTES = 12 << 20;
+
     record Leader(int brokerId, int epoch) {}
 
     /** The fetchers of one broker and isolation level. */
@@ -85,6 +93,12 @@ final class FetchContext {
 
     BufferSupplier getDecompressionBuffers() {
         return decompressionBuffers;
+    }
+
+    /** Returns the {@code maxBytes} of a fetch. A broker exceeds it for the first batch. */
+    int getResponseLimitBytes() {
+        int shareBytes = TOTAL_RESPONSE_BYTES / Math.max(1, metadata.fetch().nodes().size());
+        return Math.max(MIN_RESPONSE_LIMIT_BYTES, Math.min(shareBytes, MAX_RESPONSE_BYTES));
     }
 
     CatchUpFetcher selectCatchUpFetcher(int brokerId, IsolationLevel isolation) {

@@ -18,9 +18,6 @@ import org.apache.kafka.common.requests.FetchResponse;
 /** One broker connection with at most one fetch in flight. */
 abstract class Fetcher {
 
-    /** Below half of the G1 region size in {@code bin/worker.jvm-options}, so that a response is not humongous. */
-    private static final int MAX_RESPONSE_BYTES = 3 << 20;
-
     private static final Duration LEADER_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     /** A partition as fetch responses identify it. */
@@ -83,7 +80,7 @@ abstract class Fetcher {
 
     private void sendFetch() {
         FetchRequestData request =
-                new FetchRequestData().setIsolationLevel(isolation.id()).setMaxBytes(MAX_RESPONSE_BYTES);
+                new FetchRequestData().setIsolationLevel(isolation.id()).setMaxBytes(context.getResponseLimitBytes());
         if (!fillRequest(request)) {
             fetchPending = false;
             return;
