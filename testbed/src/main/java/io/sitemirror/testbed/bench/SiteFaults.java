@@ -8,6 +8,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** Injects the faults that suspend promises, and tells the checker. Worker faults suspend none. */
 public final class SiteFaults {
@@ -75,12 +76,17 @@ public final class SiteFaults {
         HttpRequest request = HttpRequest.newBuilder(workerUri.resolve("/ready"))
                 .timeout(HTTP_TIMEOUT)
                 .build();
-        experiment.waitUntil(
-                request.uri() + " returns 200",
-                READY_TIMEOUT,
-                () -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                        .handle((response, failure) -> failure == null && response.statusCode() == 200)
-                        .join());
+        BooleanSupplier ready = () -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .handle((response, failure) -> failure == null && response.statusCode() == 200)
+                .join();
+        // Readiness includes the backlog, whose duration depends on the outage and the budget.
+        while (!ready.getAsBoolean()) {
+            long backlog = experiment.getLastSample().backlog();
+            experiment.waitUntil(
+                    request.uri() + " returns 200 or the backlog halves",
+                    READY_TIMEOUT,
+                    () -> experiment.getLastSample().backlog() < backlog / 2 || ready.getAsBoolean());
+        }
     }
 
     private int getIndex(String site) {

@@ -97,7 +97,8 @@ final class FetchContext {
 
     /** Returns the {@code maxBytes} of a fetch. A broker exceeds it for the first batch. */
     int getResponseLimitBytes() {
-        int shareBytes = TOTAL_RESPONSE_BYTES / Math.max(1, metadata.fetch().nodes().size());
+        int shareBytes =
+                TOTAL_RESPONSE_BYTES / Math.max(1, metadata.fetch().nodes().size());
         return Math.max(MIN_RESPONSE_LIMIT_BYTES, Math.min(shareBytes, MAX_RESPONSE_BYTES));
     }
 
