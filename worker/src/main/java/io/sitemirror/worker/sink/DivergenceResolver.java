@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides from the copy where a {@link RecordQueue} continues after a {@link Divergence}. See journal/restored-origin.md. */
 final class DivergenceResolver implements Cancellable {
-    /** The offsets that sinks have written, and whether the topic is compacted. */
-    record Copy(long startOffset, long endOffset, boolean compacted, PartitionRecorder recorder) {}
+    /** The offsets that sinks have written, whether the topic is compacted, and the last record at the fence, which the copy may no longer have. */
+    record Copy(
+            long startOffset,
+            long endOffset,
+            boolean compacted,
+            @Nullable RecordFingerprint fencedLastRecord,
+            PartitionRecorder recorder) {}
 
     private final FenceScope scope;
     private final RecordQueue queue;
@@ -60,7 +65,7 @@ final class DivergenceResolver implements Cancellable {
     /** {@code copied} is the copy's last record up to the origin offset of {@code other}. */
     private void compareRecords(OriginPosition position, OtherLastRecord other, @Nullable RecordFingerprint copied) {
         boolean verified = other.fingerprint().equals(copied)
-                || queue.isFencedLastRecord(other.fingerprint())
+                || other.fingerprint().equals(copy.fencedLastRecord())
                 || other.getOffset() < copy.recorder().getStreamStartOffset();
         if (verified || mayHaveBeenRemoved(other, copied)) {
             beforeResolution.run();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.feed.RecordFingerprint;
-import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
@@ -13,7 +12,6 @@ import io.sitemirror.worker.sink.PartitionProblems.DeletedTail;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
-import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
@@ -22,7 +20,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /** Copies one partition: fences it in each generation, subscribes where the copy ends, and appends what arrives. */
-final class PartitionWriter implements FencedLog.Listener {
+final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Listener {
     private static final int MAX_BATCH_SIZE = 1_000_000;
     private static final long INITIAL_BACKOFF_MS = 20;
     private static final long MAX_BACKOFF_MS = 1_000;
@@ -35,10 +33,8 @@ final class PartitionWriter implements FencedLog.Listener {
     private enum State {
         /** There is no generation. */
         DETACHED,
-        /** Waiting for the {@link FenceScan}. */
-        FENCING,
-        /** Waiting for the offset syncs, which give the resume position. */
-        RECOVERING,
+        /** Waiting for the {@link PartitionTakeover}. */
+        TAKING_OVER,
         /** There is nothing to append. */
         IDLE,
         /** Waiting for the next round of the {@link AppendScheduler}. */
@@ -51,7 +47,10 @@ final class PartitionWriter implements FencedLog.Listener {
         BACKING_OFF
     }
 
-    private record Session(FencedLog log, PartitionRecorder recorder) {}
+    private record Session(
+            FencedLog log,
+            PartitionRecorder recorder,
+            @Nullable RecordFingerprint fencedLastRecord) {}
 
     private final SinkContext context;
     private final AppendScheduler appendScheduler;
@@ -63,11 +62,10 @@ final class PartitionWriter implements FencedLog.Listener {
     private CopySettings settings;
     private State state = State.DETACHED;
     private @Nullable ShardGeneration generation;
+    private @Nullable PartitionTakeover takeover;
     private @Nullable Session session;
     private @Nullable DeletedTail deletedTail;
     private Cancellable operation = () -> {};
-    private boolean claimed;
-    private int fenceLeaderEpoch;
     private int batchSizeLimit = MAX_BATCH_SIZE;
     /** The size of the last batch if it had several records, otherwise 0. */
     private int splittableSize;
@@ -114,7 +112,7 @@ final class PartitionWriter implements FencedLog.Listener {
     }
 
     boolean isFenced() {
-        return state != State.DETACHED && state != State.FENCING && !claimed;
+        return takeover != null && takeover.isFenced();
     }
 
     boolean hasResumePosition() {
@@ -156,28 +154,20 @@ final class PartitionWriter implements FencedLog.Listener {
     void attachTo(ShardGeneration newGeneration) {
         detach();
         generation = newGeneration;
-        state = State.FENCING;
-        claimed = needsClaim();
-        fenceLeaderEpoch = appender.getLeaderEpoch();
+        state = State.TAKING_OVER;
         FenceScope scope = new FenceScope(context, newGeneration, appender, problems::setError);
         if (newGeneration.hasWritten(partition.topicPartition())) {
             scope.requestSuccessor("needs a new producer epoch to restart its sequence");
         } else {
-            long startNanos = context.scheduler().getNanoTime();
-            Function<FencePlan, FenceScan> scanFactory = plan -> new FenceScan(
-                    scope,
-                    plan,
-                    misplacedOffset,
-                    getAdoptedEndOffset(),
-                    fence -> recoverPosition(scope, fence, startNanos));
-            operation = claimed ? new PartitionClaim(scope, scanFactory) : new EpochFence(scope, scanFactory);
+            takeover = new PartitionTakeover(scope, misplacedOffset, getAdoptedEndOffset(), this);
+            operation = takeover;
         }
     }
 
     /** Leaves the generation. The queue is kept, because the next generation usually resumes where it starts. */
     void detach() {
         state = State.DETACHED;
-        claimed = false;
+        takeover = null;
         operation.cancel();
         if (session != null) {
             session.log().close();
@@ -212,10 +202,7 @@ final class PartitionWriter implements FencedLog.Listener {
 
     /** Does the periodic work, which an idle partition needs too. */
     void runMaintenance(long nowNanos, Duration renewalInterval) {
-        if (state == State.RECOVERING && appender.getLeaderEpoch() > fenceLeaderEpoch) {
-            // The new leader may lack the marker that the recovery reads up to.
-            attachTo(requireNonNull(generation));
-        } else if (claimed ? !requireNonNull(generation).isPrimaryStalled() : state == State.FENCING && needsClaim()) {
+        if (takeover != null && takeover.isObsolete()) {
             attachTo(requireNonNull(generation));
         } else if (session != null) {
             session.log().renewMarkersIfDue(nowNanos, renewalInterval);
@@ -233,6 +220,29 @@ final class PartitionWriter implements FencedLog.Listener {
             continueIfIdle();
         }
         problems.publishState(queue.getNextOffset(), settings.topic().maxMessageBytes());
+    }
+
+    @Override
+    public void onFenced(FenceScan.Result fence) {
+        problems.addForeignRecord(fence.tail().getForeignOffset());
+        if (fence.end().offset() <= acknowledgedEndOffset) {
+            problems.reportCopyTruncated(fence.tail().getCopiedEndOffset(), acknowledgedEndOffset);
+            acknowledgedEndOffset = 0;
+        }
+    }
+
+    @Override
+    public void onRecovered(FenceScope scope, FenceScan.Result fence, long startNanos, PartitionRecorder recorder) {
+        RecordFingerprint lastRecord = fence.tail().getLastRecord();
+        session = new Session(new FencedLog(scope, fence, startNanos, problems, this), recorder, lastRecord);
+        misplacedOffset = -1;
+        reportDuplicates(fence, recorder);
+        fence.tail().recordLastRecord(recorder);
+        // At an unchanged position, the record that failed is still the next one.
+        if (queue.seekTo(recorder.getResumePosition(), lastRecord)) {
+            backoffMs = 0;
+        }
+        onIdle(fence.end().offset(), fence.end().leaderEpoch());
     }
 
     @Override
@@ -289,42 +299,6 @@ final class PartitionWriter implements FencedLog.Listener {
         return requireNonNull(session);
     }
 
-    private boolean needsClaim() {
-        return requireNonNull(generation).isPrimaryStalled() && appender.findWriteError() == null;
-    }
-
-    private void recoverPosition(FenceScope scope, FenceScan.Result fence, long fenceStartNanos) {
-        state = State.RECOVERING;
-        // A claim still has its timer.
-        operation.cancel();
-        problems.addForeignRecord(fence.tail().getForeignOffset());
-        LogPosition end = fence.end();
-        if (end.offset() <= acknowledgedEndOffset) {
-            problems.reportCopyTruncated(fence.tail().getCopiedEndOffset(), acknowledgedEndOffset);
-            acknowledgedEndOffset = 0;
-        }
-        fenceLeaderEpoch = Math.max(fenceLeaderEpoch, end.leaderEpoch());
-        operation = context.syncs()
-                .open(
-                        partition,
-                        end.offset() - 1,
-                        end.leaderEpoch(),
-                        fence.tail().getCopiedEndOffset(),
-                        recorder -> {
-                            session =
-                                    new Session(new FencedLog(scope, fence, fenceStartNanos, problems, this), recorder);
-                            misplacedOffset = -1;
-                            reportDuplicates(fence, recorder);
-                            fence.tail().recordLastRecord(recorder);
-                            // At an unchanged position, the record that failed is still the next one.
-                            if (queue.seekTo(
-                                    recorder.getResumePosition(), fence.tail().getLastRecord())) {
-                                backoffMs = 0;
-                            }
-                            onIdle(end.offset(), end.leaderEpoch());
-                        });
-    }
-
     private void reportDuplicates(FenceScan.Result fence, PartitionRecorder recorder) {
         LogTail tail = fence.tail();
         if (tail.getMisplacedOffset() >= 0) {
@@ -373,6 +347,7 @@ final class PartitionWriter implements FencedLog.Listener {
                         getAdoptedEndOffset(),
                         copyEndOffset,
                         settings.topic().origin().isCompacted(),
+                        getSession().fencedLastRecord(),
                         getSession().recorder()),
                 () -> state = State.IDLE);
         operation = resolver;

@@ -35,6 +35,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
     private final PartitionProblems problems;
     private final Runnable onEntry;
     private final long takeoverNanos;
+    private final CaughtUpClock clock;
     private @Nullable FeedSubscription subscription;
     private @Nullable Uuid subscribedTopicId;
     /** The position up to which the copy is complete, and at which the entries start. */
@@ -42,9 +43,6 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
 
     /** The last record before {@link #position}, if it is known. */
     private @Nullable RecordFingerprint lastCopiedRecord;
-
-    /** The copy's last record at the fence, in any leader epoch. */
-    private @Nullable RecordFingerprint fencedLastRecord;
 
     /** The position at which the entries end. */
     private @Nullable OriginPosition receivedPosition;
@@ -55,19 +53,13 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
     private int headRecordIndex;
     private long size;
     private long originEndOffset;
-    private long subscribedNanos;
-    private long receivedAllNanos;
-    private long copiedAllNanos;
-    private long sampledReceivedAllNanos;
-    private int sampledEntryCount;
 
     RecordQueue(OriginPartition origin, PartitionProblems problems, long nowNanos, Runnable onEntry) {
         this.origin = origin;
         this.problems = problems;
         this.onEntry = onEntry;
         takeoverNanos = nowNanos;
-        receivedAllNanos = nowNanos;
-        copiedAllNanos = nowNanos;
+        clock = new CaughtUpClock(nowNanos);
     }
 
     @Override
@@ -131,11 +123,6 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
         onEntry.run();
     }
 
-    /** Returns whether the copy ended with {@code record} at the fence, even if it no longer has it. */
-    boolean isFencedLastRecord(RecordFingerprint record) {
-        return record.equals(fencedLastRecord);
-    }
-
     /** Continues at the same position, which later subscriptions validate by {@code record}. The queue is empty. */
     void acceptLastRecord(OtherLastRecord record, boolean verified) {
         if (!verified) {
@@ -183,7 +170,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
         subscription = position != null && position.topicId().equals(topicId)
                 ? feed.resume(origin, position, this)
                 : feed.start(origin, topicId, position == null ? start : StartPosition.EARLIEST, this);
-        subscribedNanos = subscription.getCaughtUpNanos();
+        clock.onSubscribed(subscription);
     }
 
     boolean isSubscribedTo(Uuid topicId) {
@@ -193,7 +180,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
     /** Ends the subscription and keeps the entries. */
     void unsubscribe() {
         if (subscription != null) {
-            receivedAllNanos = getReceivedAllNanos();
+            clock.beforeUnsubscribe();
             subscription.cancel();
             subscription = null;
         }
@@ -207,11 +194,9 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
 
     /** Ends the subscription and drops the entries that follow the first {@code recordCount} records. */
     void retainRecords(int recordCount) {
-        long caughtUpNanos = getCaughtUpNanos();
         unsubscribe();
-        receivedAllNanos = caughtUpNanos;
+        clock.beforeEntriesDropped(entries.size());
         unresolvedDivergence = null;
-        sampledEntryCount = 0;
         List<Entry> candidates = List.copyOf(entries);
         entries.clear();
         size = 0;
@@ -230,7 +215,6 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
         }
         clear();
         position = resumePosition;
-        fencedLastRecord = lastRecord;
         lastCopiedRecord = position == null ? null : RecordFingerprint.selectForPosition(position, lastRecord);
         return true;
     }
@@ -319,7 +303,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
     /** Returns the latest time for which everything then readable at the origin is known to have been appended. */
     @Override
     public long getCaughtUpNanos() {
-        return entries.isEmpty() ? getReceivedAllNanos() : copiedAllNanos;
+        return clock.getCaughtUpNanos(entries.size());
     }
 
     @Override
@@ -332,17 +316,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
         return position == null ? -1 : position.offset();
     }
 
-    /** A subscription reports its own start until it has caught up, which must not reset the lag. */
-    private long getReceivedAllNanos() {
-        return subscription != null && subscription.getCaughtUpNanos() > subscribedNanos
-                ? subscription.getCaughtUpNanos()
-                : receivedAllNanos;
-    }
-
     private void addEntry(Entry entry) {
-        if (entries.isEmpty()) {
-            copiedAllNanos = getReceivedAllNanos();
-        }
+        clock.beforeEntryAdded(entries.size());
         if (entry instanceof Discontinuity discontinuity) {
             receivedPosition = discontinuity.position();
         }
@@ -351,14 +326,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
     }
 
     private void removeHead() {
-        // A busy partition's queue is never empty, so a sample takes effect once the entries before it are appended.
-        if (sampledEntryCount == 0) {
-            sampledEntryCount = entries.size();
-            sampledReceivedAllNanos = getReceivedAllNanos();
-        }
-        if (--sampledEntryCount == 0) {
-            copiedAllNanos = sampledReceivedAllNanos;
-        }
+        clock.beforeHeadRemoved(entries.size());
         headRecordIndex = 0;
         if (entries.remove() instanceof Records records) {
             size -= records.block().size();

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.DefaultRecord;
 
 /** Creates the records of a block without a payload. */
 public final class TestRecords {
@@ -38,5 +39,10 @@ public final class TestRecords {
         long span = PackedRecords.createSpan(bytes.writerIndex(), field.remaining());
         bytes.writeBytes(field.duplicate());
         return span;
+    }
+
+    /** Returns the size that Kafka computes for a record with the largest offset and timestamp deltas. */
+    public static int getEncodedSize(ByteBuffer key, ByteBuffer value, Header[] headers) {
+        return DefaultRecord.sizeInBytes(Integer.MAX_VALUE, Long.MAX_VALUE, key, value, headers);
     }
 }

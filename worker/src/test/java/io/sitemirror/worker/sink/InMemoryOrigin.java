@@ -12,7 +12,6 @@ import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.feed.TestRecords;
-import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -234,8 +233,7 @@ final class InMemoryOrigin {
                 OriginRecord last = records.get(records.size() - 1);
                 position = new OriginPosition(topicId, last.leaderEpoch(), last.offset() + 1);
                 int size = records.stream()
-                        .mapToInt(
-                                record -> ProduceBatch.getMaxRecordSize(record.key(), record.value(), record.headers()))
+                        .mapToInt(record -> TestRecords.getEncodedSize(record.key(), record.value(), record.headers()))
                         .sum();
                 credit += size;
                 listener.onBlock(new RecordBlock(

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.testing;
 
+import io.sitemirror.worker.feed.TestRecords;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
@@ -348,7 +349,7 @@ public final class SimulatedLog {
             ProducerIdentity producer, int baseSequence, LogBatch.Kind kind, String codec, List<LogRecord> records) {
         int size = ProduceBatch.HEADER_SIZE;
         for (LogRecord record : records) {
-            size += ProduceBatch.getMaxRecordSize(record.key(), record.value(), record.headers());
+            size += TestRecords.getEncodedSize(record.key(), record.value(), record.headers());
         }
         return new LogBatch(
                 endOffset,

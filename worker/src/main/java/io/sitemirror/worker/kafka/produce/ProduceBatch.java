@@ -34,12 +34,7 @@ public record ProduceBatch(
     /** The size in bytes of a batch without records. */
     public static final int HEADER_SIZE = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
-    /** Returns an upper bound of a record's encoded size before compression. */
-    public static int getMaxRecordSize(@Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
-        return DefaultRecord.sizeInBytes(Integer.MAX_VALUE, Long.MAX_VALUE, key, value, headers);
-    }
-
-    /** Returns such a bound from the bytes of key, value and headers together. */
+    /** Bounds a record's encoded size before compression. {@code dataSize} counts key, value and headers. */
     public static int getMaxRecordSize(int dataSize, int headerCount) {
         return DefaultRecord.MAX_RECORD_OVERHEAD
                 + dataSize

@@ -48,7 +48,7 @@ public final class BrokerSyncTopic implements SyncTopic {
     private record PendingRecord(
             ByteBuffer key, @Nullable ByteBuffer value, Consumer<@Nullable Exception> onCompletion) {
         int getSize() {
-            return ProduceBatch.getMaxRecordSize(key, value, NO_HEADERS);
+            return ProduceBatch.getMaxRecordSize(key.remaining() + (value == null ? 0 : value.remaining()), 0);
         }
     }
 

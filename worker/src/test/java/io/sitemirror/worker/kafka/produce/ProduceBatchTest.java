@@ -2,6 +2,7 @@ package io.sitemirror.worker.kafka.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.feed.TestRecords;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -22,7 +23,7 @@ class ProduceBatchTest {
         Arrays.fill(headers, ProduceBatch.createHeader("k".repeat(size), field.array()));
 
         assertThat(ProduceBatch.getMaxRecordSize(2 * size * (1 + headers.length), headers.length))
-                .isGreaterThanOrEqualTo(ProduceBatch.getMaxRecordSize(field, field, headers));
+                .isGreaterThanOrEqualTo(TestRecords.getEncodedSize(field, field, headers));
     }
 
     @ParameterizedTest
