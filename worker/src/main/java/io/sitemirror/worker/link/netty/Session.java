@@ -42,9 +42,6 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
     /** Timeouts count calls of {@link #checkTimeouts}, so that a pause of this process does not count against the peer. */
     static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
-    /** An upper bound of a client's preamble and TLS ClientHello on the wire. */
-    static final int FIRST_FLIGHT_SIZE = 1_800;
-
     private static final String FRAME_DECODER_NAME = "frames";
     private static final long LATE_ANSWER_TICKS = 2;
     private static final long IDLE_TICKS = Transport.IDLE_TIMEOUT.dividedBy(TICK_INTERVAL);
@@ -262,7 +259,7 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
         channel.pipeline().addLast(FRAME_DECODER_NAME, Frames.createDecoder()).addLast(this);
         if (credentials != null) {
             // A client's TLS handler writes as soon as it is added, and this session must see a failure of that write.
-            channel.pipeline().addBefore(FRAME_DECODER_NAME, null, credentials.createHandler(client));
+            channel.pipeline().addBefore(FRAME_DECODER_NAME, null, credentials.createHandler(client, localPreamble.service().getLane()));
         }
         sender.requestTransmission();
     }
@@ -279,7 +276,7 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
         }
         if (ticksSinceReceive >= LATE_ANSWER_TICKS) {
             // The first flight has waited in the path, and crossed the link only now.
-            sender.chargeBytes(FIRST_FLIGHT_SIZE);
+            sender.chargeBytes(sender.getGate().getFirstFlightSize());
         }
         if (!localPreamble.tlsEnabled()) {
             onAuthenticated();

@@ -47,6 +47,9 @@ final class SessionRegistry implements Session.Observer {
     /** A SYN and its first retransmission, which are sent even if the connection never opens. */
     private static final long DIAL_SIZE = 2L * WireSize.HEADER_SIZE;
 
+    /** A client's preamble and TLS ClientHello on the wire. */
+    private static final int MAX_FIRST_FLIGHT_SIZE = 1_800;
+
     private record Listener(Executor executor, Function<Connection, ConnectionHandler> acceptor) {}
 
     private final Map<Service, Listener> listeners = new ConcurrentHashMap<>();
@@ -236,7 +239,7 @@ final class SessionRegistry implements Session.Observer {
                 Pacer pacer = pacers.findPacer(session.getPeerSite());
                 if (pacer != null) {
                     // A proxy accepts connections to a dark site too.
-                    pacer.addProbeBytes(Session.FIRST_FLIGHT_SIZE);
+                    pacer.addProbeBytes(MAX_FIRST_FLIGHT_SIZE);
                 }
                 session.startClientHandshake(credentials);
                 // The next attempt of a directory connection goes to another worker.

@@ -28,6 +28,7 @@ final class SocketGate extends ChannelDuplexHandler {
     private TcpStatistics statistics = TcpStatistics.INITIAL;
     private long accountedBytesSinceSample;
     private long sampleNanos = System.nanoTime();
+    private long firstFlightSize;
     private int heldBytes;
     private boolean bytesReceived;
     private boolean bytesSent;
@@ -57,6 +58,11 @@ final class SocketGate extends ChannelDuplexHandler {
     /** Returns true until the peer has sent something after this side's first bytes. */
     boolean isInFirstFlight() {
         return !firstFlightAnswered;
+    }
+
+    /** Returns the bytes on the wire that were released before the peer answered. */
+    long getFirstFlightSize() {
+        return firstFlightSize;
     }
 
     int getHeldBytes() {
@@ -91,6 +97,7 @@ final class SocketGate extends ChannelDuplexHandler {
         }
         bytesSent |= releasedBytes > 0;
         firstBytesReleased |= releasedBytes > 0;
+        firstFlightSize += firstFlightAnswered ? 0 : WireSize.addHeaders(releasedBytes);
         accountSentBytes(WireSize.addHeaders(releasedBytes));
         counter.receivedBytes.addAndGet(WireSize.getAcknowledgementSize(releasedBytes));
         socket.flush();

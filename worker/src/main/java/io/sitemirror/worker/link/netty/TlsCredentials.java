@@ -1,5 +1,7 @@
 package io.sitemirror.worker.link.netty;
 
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.sitemirror.worker.link.Lane;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -68,9 +70,13 @@ final class TlsCredentials {
         }
     }
 
+    /** Without the post-quantum key share, a handshake takes half as much of a reserve; see journal/tls-provider.md. */
+    private static final String[] CONTROL_KEY_EXCHANGE_GROUPS = {"x25519", "secp256r1"};
+
     private final X509Certificate certificate;
     private final X509TrustManager trustManager;
-    private final SslContext clientContext;
+    private final SslContext controlClientContext;
+    private final SslContext dataClientContext;
     private final SslContext serverContext;
 
     /** Throws an exception that names the faulty setting unless {@code files} authenticate {@code site}. */
@@ -79,8 +85,9 @@ final class TlsCredentials {
         checkSite("tls.certificate", certificate, site);
         trustManager = createTrustManager(parseCertificates("tls.ca", files.ca));
         try {
-            clientContext = buildContext(
-                    SslContextBuilder.forClient().keyManager(openText(files.certificate), openText(files.key)));
+            SslContextBuilder clientBuilder = SslContextBuilder.forClient().keyManager(openText(files.certificate), openText(files.key));
+            dataClientContext = buildContext(clientBuilder);
+            controlClientContext = buildContext(clientBuilder.option(OpenSslContextOption.GROUPS, CONTROL_KEY_EXCHANGE_GROUPS));
             serverContext = buildContext(SslContextBuilder.forServer(openText(files.certificate), openText(files.key)));
         } catch (IllegalArgumentException | SSLException e) {
             throw new IOException(
@@ -106,7 +113,8 @@ final class TlsCredentials {
                 : describeFailure(failure.getCause());
     }
 
-    SslHandler createHandler(boolean client) {
+    SslHandler createHandler(boolean client, Lane lane) {
+ SslContext clientContext = lane == Lane.CONTROL ? controlClientContext : dataClientContext;
         SslHandler handler = (client ? clientContext : serverContext).newHandler(ByteBufAllocator.DEFAULT);
         // Session applies the timeout.
         handler.setHandshakeTimeoutMillis(0);
@@ -133,8 +141,8 @@ final class TlsCredentials {
 
     /** Connects the credentials to themselves, which finds a wrong key, an unknown issuer, expiry and wrong key usage. */
     private void checkHandshake() throws IOException {
-        EmbeddedChannel client = new EmbeddedChannel(createHandler(true));
-        EmbeddedChannel server = new EmbeddedChannel(createHandler(false));
+        EmbeddedChannel client = new EmbeddedChannel(createHandler(true, Lane.CONTROL));
+        EmbeddedChannel server = new EmbeddedChannel(createHandler(false, Lane.CONTROL));
         try {
             while (!client.outboundMessages().isEmpty()) {
                 transferBytes(client, server);
