@@ -161,14 +161,8 @@ final class PositionMirror {
             supervisor.setOwners(owners);
         }
         List<PositionShard> shards = getRunningShards();
-        Map<Integer, PositionShard> shardsByIndex = new HashMap<>();
-        shards.forEach(shard -> shardsByIndex.put(shard.id.index(), shard));
         List<PositionShard> assignedShards = supervisor.getShards();
-        sources.forEach((name, source) -> {
-            source.importer.setEndpoints(getOwners(name), shardsByIndex);
-            assignedShards.forEach(source.importer::openConnections);
-        });
-
+        sources.forEach((name, source) -> source.importer.setEndpoints(getOwners(name), assignedShards));
         for (PositionShard shard : shards) {
             Map<String, Long> receivedNanos = new HashMap<>();
             sources.forEach((name, source) ->

@@ -39,6 +39,9 @@ final class PositionShard {
     /** Between transactions, consumers can fetch stable offsets. */
     private static final long TRANSACTION_GAP_NANOS = Duration.ofMillis(150).toNanos();
 
+    /** Covers the loading of the source's shard, its snapshot and the lookups of both sites. */
+    private static final long CATCH_UP_NANOS = Duration.ofSeconds(2).toNanos();
+
     private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(12).toNanos();
 
     /** Bounds the replay of unchanged commits at a takeover, and keeps the transactional ID from expiring. */
@@ -73,6 +76,7 @@ final class PositionShard {
     private boolean prepared;
     private boolean restartUnstored;
     private long nextTransactionNanos = Long.MIN_VALUE;
+    private long catchUpEndNanos = Long.MIN_VALUE;
     private long stepStartNanos;
     private long continuityDeadlineNanos;
 
@@ -164,6 +168,11 @@ final class PositionShard {
         return exportBatcher.takeDuePositions(state.positionsToExport.drain(), scheduler.getNanoTime());
     }
 
+    /** Suspends the intervals between transactions, because the checkpoints that arrive next have waited for a takeover. */
+    void startCatchUp() {
+        catchUpEndNanos = scheduler.getNanoTime() + CATCH_UP_NANOS;
+    }
+
     /** Does the work that has accumulated. Translations are committed again every {@code refreshInterval}. */
     void runTick(Duration refreshInterval) {
         long nowNanos = scheduler.getNanoTime();
@@ -181,7 +190,7 @@ final class PositionShard {
         state.groupsToSeed.forEach(summary::checkGroupType);
         converter.convertCommits();
         boolean lookupStarted = inbox.takeLookupStarted();
-        if (transaction == null && nowNanos >= nextTransactionNanos) {
+        if (transaction == null && (nowNanos >= nextTransactionNanos || nowNanos < catchUpEndNanos)) {
             if (!prepared && lookupStarted) {
                 // One tick for the lookups lets a single request carry all offsets of a group.
                 prepared = true;

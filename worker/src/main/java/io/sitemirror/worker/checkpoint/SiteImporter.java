@@ -1,5 +1,6 @@
 package io.sitemirror.worker.checkpoint;
 
+import java.util.stream.Collectors;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -7,7 +8,6 @@ import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.checkpoint.wire.CheckpointDecoder;
 import io.sitemirror.worker.checkpoint.wire.MessageCompression;
 import io.sitemirror.worker.coordination.WorkerInfo;
-import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.ReconnectingConnection;
 import io.sitemirror.worker.link.Service;
@@ -42,6 +42,7 @@ final class SiteImporter {
     private final String localSite;
     private final String sourceSite;
     private List<WorkerInfo> owners = List.of();
+    private List<PositionShard> shards = List.of();
     private Map<Integer, PositionShard> targets = Map.of();
     private int targetShardCount = 1;
 
@@ -52,19 +53,20 @@ final class SiteImporter {
         this.sourceSite = sourceSite;
     }
 
-    /** Sets the source's position owners, and the running local shards by index. Neither is modified afterwards. */
-    void setEndpoints(List<WorkerInfo> newOwners, Map<Integer, PositionShard> newTargets) {
-        if (owners.equals(newOwners) && targets.equals(newTargets)) {
+    /**
+     * Subscribes the running ones of {@code assignedShards}. A loading shard's connections are opened in advance.
+     *
+     * @param newOwners the source's position owners
+     */
+    void setEndpoints(List<WorkerInfo> newOwners, List<PositionShard> assignedShards) {
+        Map<Integer, PositionShard> newTargets = assignedShards.stream()
+                .filter(PositionShard::isRunning)
+                .collect(Collectors.toMap(shard -> shard.id.index(), shard -> shard));
+        if (owners.equals(newOwners) && shards.equals(assignedShards) && targets.equals(newTargets)) {
             return;
         }
-        Map<Integer, PositionShard> retainedTargets = new HashMap<>(targets);
-        if (retainedTargets.entrySet().retainAll(newTargets.entrySet()) && !retainedTargets.equals(newTargets)) {
-            // A reloaded shard has lost what it received, and gets the full state only if it was unsubscribed.
-            setEndpoints(newOwners, retainedTargets);
-        }
         owners = newOwners;
-        targets = newTargets;
-        targets.values().forEach(shard -> targetShardCount = shard.id.count());
+        shards = assignedShards;
         for (Session session : List.copyOf(sessions.values())) {
             // An unused connection stays open, because a reloaded shard would otherwise wait for a handshake.
             if (!owners.contains(session.worker)) {
@@ -72,12 +74,16 @@ final class SiteImporter {
                 sessions.remove(session.worker);
             }
         }
-        sessions.values().forEach(Session::sendSubscription);
-    }
-
-    /** Connects to the source's owners of the groups of {@code shard}, which may still be loading. */
-    void openConnections(PositionShard shard) {
-        getSourceShards(shard).forEach(index -> sessions.computeIfAbsent(owners.get(index), Session::new));
+        for (PositionShard shard : shards) {
+            targetShardCount = shard.id.count();
+            getSourceShards(shard).forEach(index -> sessions.computeIfAbsent(owners.get(index), Session::new));
+        }
+        Map<Integer, PositionShard> retainedTargets = new HashMap<>(targets);
+        if (retainedTargets.entrySet().retainAll(newTargets.entrySet()) && !retainedTargets.equals(newTargets)) {
+            // A reloaded shard has lost what it received, and gets the full state only if it was unsubscribed.
+            subscribeTargets(retainedTargets);
+        }
+        subscribeTargets(newTargets);
     }
 
     /** Returns the time before which all commits of the source have reached {@code shard}, or null if there is none. */
@@ -95,7 +101,12 @@ final class SiteImporter {
     }
 
     void close() {
-        setEndpoints(List.of(), Map.of());
+        setEndpoints(List.of(), List.of());
+    }
+
+    private void subscribeTargets(Map<Integer, PositionShard> newTargets) {
+        targets = newTargets;
+        sessions.values().forEach(Session::sendSubscription);
     }
 
     /** Returns the source's shards that can hold groups of {@code shard}. With equal shard counts, a group has the same shard at both sites. */
@@ -111,9 +122,10 @@ final class SiteImporter {
 
     private final class Session implements ConnectionHandler {
         private final WorkerInfo worker;
-        private final Connection connection;
+        private final ReconnectingConnection connection;
         private CheckpointDecoder decoder = new CheckpointDecoder(localSite, sourceSite);
         private Map<Integer, PositionShard> polledTargets = Map.of();
+        private List<PositionShard> servedTargets = List.of();
         private long pollNanos;
 
         Session(WorkerInfo worker) {
@@ -156,9 +168,16 @@ final class SiteImporter {
         @Override
         public void onClose(Throwable cause) {
             decoder = new CheckpointDecoder(localSite, sourceSite);
+            servedTargets = List.of();
         }
 
         void sendSubscription() {
+            if (!connection.isOpen()) {
+                return;
+            }
+            List<PositionShard> previousTargets = servedTargets;
+            servedTargets = targets.values().stream().filter(shard -> getSourceShards(shard).anyMatch(this::ownsShard)).toList();
+            servedTargets.stream().filter(shard -> !previousTargets.contains(shard)).forEach(PositionShard::startCatchUp);
             connection.send(CheckpointRequest.newBuilder()
                     .setSubscribe(CheckpointRequest.Shards.newBuilder()
                             .setTargetShardCount(targetShardCount)
