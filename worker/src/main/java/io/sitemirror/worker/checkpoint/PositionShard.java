@@ -6,6 +6,7 @@ import io.sitemirror.worker.checkpoint.model.TranslationState;
 import io.sitemirror.worker.checkpoint.session.ShardContext;
 import io.sitemirror.worker.checkpoint.session.ShardId;
 import io.sitemirror.worker.checkpoint.session.ShardSession;
+import io.sitemirror.worker.checkpoint.session.TransactionalIdPair;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
@@ -42,6 +43,9 @@ final class PositionShard {
     /** Covers the loading of the source's shard, its snapshot and the lookups of both sites. */
     private static final long CATCH_UP_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** After this long without a response, the shard asks the coordinator whether its transaction is blocked. */
+    private static final long STALL_CHECK_NANOS = Duration.ofMillis(300).toNanos();
+
     private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(12).toNanos();
 
     /** Bounds the replay of unchanged commits at a takeover, and keeps the transactional ID from expiring. */
@@ -61,6 +65,7 @@ final class PositionShard {
     private final ExportBatcher exportBatcher = new ExportBatcher();
     private final Scheduler scheduler;
     private final ShardSession session;
+    private final StateLoader loader;
     private final CommitConverter converter;
     private final Consumer<Checkpoint> onTranslated;
     private StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
@@ -83,6 +88,7 @@ final class PositionShard {
     PositionShard(
             ShardContext context,
             ShardId id,
+            TransactionalIdPair transactionalIds,
             MirrorScope scope,
             WaitingPositions waitingPositions,
             Consumer<Checkpoint> onTranslated,
@@ -90,12 +96,16 @@ final class PositionShard {
         this.id = id;
         this.onTranslated = onTranslated;
         scheduler = context.scheduler();
-        session = new ShardSession(context, id, onFailure);
+        session = new ShardSession(context, id, transactionalIds, onFailure);
         state = new ShardState(scope, scheduler, waitingPositions);
         summary = new ShardSummary(context.problems(), scheduler);
         activity = new ActivityDetector(scheduler);
         planner = new TranslationPlanner(state, summary, context.offsets(), scheduler, activity);
         inbox = new CheckpointInbox(state, planner);
+        loader = new StateLoader(id.getStatePartition(), session, state, scheduler, storedProgress -> {
+            progress = storedProgress;
+            finishStartStep();
+        });
         converter = new CommitConverter(state, context.offsets());
         sweep = new ExpirySweep(state, scheduler, scheduler.getCurrentTimeMillis());
     }
@@ -106,11 +116,7 @@ final class PositionShard {
         startStep();
         // The state is read during the fence, up to the fence's marker.
         session.fenceShard(this::finishStartStep);
-        new StateLoader(session, state, scheduler, storedProgress -> {
-                    progress = storedProgress;
-                    finishStartStep();
-                })
-                .startLoading(id.getStatePartition(), this::startStep);
+        loader.startLoading(this::startStep);
     }
 
     void close() {
@@ -179,11 +185,7 @@ final class PositionShard {
         if (transaction != null && transaction.isFinished() && isRunning()) {
             finishTransaction(transaction);
         }
-        if ((!loaded || transaction != null)
-                && nowNanos - Math.max(stepStartNanos, session.getResponseNanos()) > STALL_TIMEOUT_NANOS) {
-            session.fail(new TimeoutException("A transaction of " + id.getTransactionalId() + " made no progress for "
-                    + TimeUnit.NANOSECONDS.toSeconds(STALL_TIMEOUT_NANOS) + " s"));
-        }
+        checkProgress(nowNanos);
         if (!isRunning()) {
             return;
         }
@@ -201,6 +203,21 @@ final class PositionShard {
             importProgress.mergeReceived(!inbox.needsMarker());
             sweep.runStep(refreshInterval);
             beginTransactionIfNeeded();
+        }
+    }
+
+    private void checkProgress(long nowNanos) {
+        long stallNanos = isRunning() && transaction == null
+                ? 0
+                : nowNanos - Math.max(stepStartNanos, session.getResponseNanos());
+        TransactionalIdPair transactionalIds = session.getTransactionalIds();
+        String transactionalId = transactionalIds.getActiveId();
+        transactionalIds.runTick(stallNanos > STALL_CHECK_NANOS || !isRunning());
+        if (transactionalIds.swapIfNeeded(isRunning()) || stallNanos > STALL_TIMEOUT_NANOS) {
+            session.fail(new TimeoutException("A transaction of " + transactionalId + " made no progress for "
+                    + TimeUnit.NANOSECONDS.toMillis(stallNanos) + " ms"));
+        } else if (!session.isClosed()) {
+            loader.finishIfComplete();
         }
     }
 
@@ -229,11 +246,10 @@ final class PositionShard {
     }
 
     private void applyChunk(OffsetsTail offsetsTail, LogChunk chunk) {
-        ProducerIdentity producer = session.getProducer();
         for (LogBatch batch : chunk.batches()) {
-            if (batch.producerId() == producer.producerId() && batch.producerEpoch() > producer.epoch()) {
+            if (isFromOtherSession(batch)) {
                 session.fail(new ProducerFencedException(
-                        id.getTransactionalId() + " has the newer epoch " + batch.producerEpoch()));
+                        "Another session wrote offset " + batch.baseOffset() + " with epoch " + batch.producerEpoch()));
                 return;
             }
             offsetsTail.applyBatch(batch, !loaded);
@@ -252,6 +268,13 @@ final class PositionShard {
         if (readPosition.offset() < chunk.highWatermark()) {
             startStep();
         }
+    }
+
+    private boolean isFromOtherSession(LogBatch batch) {
+        ProducerIdentity producer = session.getProducer();
+        return batch.producerId() == producer.producerId()
+                ? batch.producerEpoch() > producer.epoch()
+                : loaded && !batch.isMarker() && session.getTransactionalIds().isStandbyProducer(batch.producerId());
     }
 
     private void finishLoading(int leaderEpoch) {

@@ -3,6 +3,7 @@ package io.sitemirror.worker.checkpoint;
 import io.sitemirror.worker.checkpoint.model.Checkpoint;
 import io.sitemirror.worker.checkpoint.session.ShardContext;
 import io.sitemirror.worker.checkpoint.session.ShardId;
+import io.sitemirror.worker.checkpoint.session.TransactionalIdPair;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.topic.TopicNames;
@@ -62,6 +63,7 @@ final class ShardSupervisor {
                 tasks.remove(task.id);
                 task.shard.close();
                 task.clearProblem();
+                task.transactionalIds.close();
             }
         }
         assigned.forEach(id -> tasks.computeIfAbsent(id, Task::new));
@@ -94,6 +96,7 @@ final class ShardSupervisor {
 
     private final class Task {
         private final ShardId id;
+        private final TransactionalIdPair transactionalIds;
         private PositionShard shard;
         private int failureCount;
         private long notRunningNanos;
@@ -101,6 +104,7 @@ final class ShardSupervisor {
 
         Task(ShardId id) {
             this.id = id;
+            transactionalIds = new TransactionalIdPair(context, id);
             shard = startShard();
         }
 
@@ -125,8 +129,8 @@ final class ShardSupervisor {
         }
 
         private PositionShard startShard() {
-            PositionShard newShard =
-                    new PositionShard(context, id, scope, waitingPositions, onTranslated, this::onFailure);
+            PositionShard newShard = new PositionShard(
+                    context, id, transactionalIds, scope, waitingPositions, onTranslated, this::onFailure);
             newShard.start(continuityDeadlineNanos);
             return newShard;
         }

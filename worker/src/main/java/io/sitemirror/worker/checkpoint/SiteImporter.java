@@ -1,6 +1,5 @@
 package io.sitemirror.worker.checkpoint;
 
-import java.util.stream.Collectors;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -176,8 +176,12 @@ final class SiteImporter {
                 return;
             }
             List<PositionShard> previousTargets = servedTargets;
-            servedTargets = targets.values().stream().filter(shard -> getSourceShards(shard).anyMatch(this::ownsShard)).toList();
-            servedTargets.stream().filter(shard -> !previousTargets.contains(shard)).forEach(PositionShard::startCatchUp);
+            servedTargets = targets.values().stream()
+                    .filter(shard -> getSourceShards(shard).anyMatch(this::ownsShard))
+                    .toList();
+            servedTargets.stream()
+                    .filter(shard -> !previousTargets.contains(shard))
+                    .forEach(PositionShard::startCatchUp);
             connection.send(CheckpointRequest.newBuilder()
                     .setSubscribe(CheckpointRequest.Shards.newBuilder()
                             .setTargetShardCount(targetShardCount)

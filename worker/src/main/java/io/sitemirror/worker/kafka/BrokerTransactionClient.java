@@ -154,7 +154,8 @@ public final class BrokerTransactionClient implements TransactionClient {
                 .findFirst()
                 .map(state -> new PreparedTransaction(
                         new ProducerIdentity(state.transactionalId(), state.producerId(), state.producerEpoch()),
-                        state.transactionStartTimeMs()));
+                        state.transactionStartTimeMs(),
+                        TransactionState.parse(state.transactionState()) == TransactionState.PREPARE_COMMIT));
     }
 
     private static Map<TopicPartition, KafkaException> getRejectedPartitions(AddPartitionsToTxnResponse response) {

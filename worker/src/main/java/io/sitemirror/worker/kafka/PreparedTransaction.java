@@ -5,4 +5,4 @@ package io.sitemirror.worker.kafka;
  *
  * @param startTimeMs distinguishes the transactions of one epoch
  */
-public record PreparedTransaction(ProducerIdentity producer, long startTimeMs) {}
+public record PreparedTransaction(ProducerIdentity producer, long startTimeMs, boolean committed) {}

@@ -120,7 +120,7 @@ final class PartitionClaim implements Cancellable {
                                 stalled,
                                 states.getOrDefault(
                                         stalled.producerId(),
-                                        new ProducerState(stalled.epoch(), FencePlan.NO_SEQUENCE))),
+                                        new ProducerState(stalled.epoch(), FencePlan.NO_SEQUENCE, false))),
                         scope.onError()));
             }
         }

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
-/** Runs the production classes of three sites under kills, pauses, cuts, lost requests, moves, rewinds and clock skew. */
+/** Runs the production classes of three sites under kills, pauses, cuts, lost requests and markers, moves, rewinds and clock skew. */
 class PositionSimulationTest {
     @Test
     void positionsNeverSkipAndBecomeFresh() {
@@ -192,6 +192,8 @@ class PositionSimulationTest {
                 case 4 -> site.cluster.setFaultProbability(0.1);
                 case 5 -> site.restoreWorkers();
                 case 6 -> mesh.restoreAll();
+                case 7 -> site.dropMarkers((transactionalId, partition) -> random.nextInt(4) == 0);
+                case 8 -> site.restoreMarkers();
                 default -> {}
             }
         }

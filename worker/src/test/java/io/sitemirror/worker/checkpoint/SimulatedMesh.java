@@ -64,6 +64,7 @@ final class SimulatedMesh {
         network.healAll();
         for (SimulatedSite site : sites) {
             site.cluster.setFaultProbability(0);
+            site.restoreMarkers();
             site.restoreWorkers();
         }
     }

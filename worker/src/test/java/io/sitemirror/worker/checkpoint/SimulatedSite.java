@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -231,6 +232,16 @@ final class SimulatedSite {
         IntStream.range(0, shardCount)
                 .forEach(index -> cluster.getLog(new TopicPartition(GroupRecord.TOPIC, index))
                         .electLeader());
+    }
+
+    /** Leaves the transactions prepared that have a marker which {@code filter} selects by transactional ID and partition. */
+    void dropMarkers(BiPredicate<String, TopicPartition> filter) {
+        cluster.getCoordinator().setMarkerDropFilter(filter);
+    }
+
+    void restoreMarkers() {
+        dropMarkers((transactionalId, partition) -> false);
+        cluster.getCoordinator().resendDroppedMarkers();
     }
 
     /** Resumes paused workers and replaces killed ones. */

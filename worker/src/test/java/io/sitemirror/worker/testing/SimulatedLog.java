@@ -287,7 +287,8 @@ public final class SimulatedLog {
                         state.epoch,
                         state.recentBatches.isEmpty()
                                 ? 0
-                                : state.recentBatches.getLast().nextSequence())));
+                                : state.recentBatches.getLast().nextSequence(),
+                        state.transactionStart >= 0)));
         return states;
     }
 

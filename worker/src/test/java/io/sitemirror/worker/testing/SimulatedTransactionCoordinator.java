@@ -163,7 +163,7 @@ public final class SimulatedTransactionCoordinator {
         }
 
         PreparedTransaction describe() {
-            return new PreparedTransaction(producer, (deadlineNanos - timeout.toNanos()) / 1_000_000);
+            return new PreparedTransaction(producer, (deadlineNanos - timeout.toNanos()) / 1_000_000, lastResult);
         }
 
         void checkMarkersWritten() {

@@ -3,6 +3,7 @@ package io.sitemirror.worker.checkpoint.session;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.topic.TopicNames;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -15,6 +16,11 @@ public record ShardId(int index, int count) {
         return NAME_PREFIX + index;
     }
 
+    /** Returns the ID that is used while Kafka does not complete a transaction of {@link #getTransactionalId}. */
+    public String getAlternateTransactionalId() {
+        return getTransactionalId() + ".alternate";
+    }
+
     public TopicPartition getOffsetsPartition() {
         return new TopicPartition(GroupRecord.TOPIC, index);
     }
@@ -25,6 +31,11 @@ public record ShardId(int index, int count) {
 
     public TopicPartition getClampedPartition() {
         return new TopicPartition(ClampedPosition.TOPIC, index);
+    }
+
+    /** Returns the partitions that the shard's transactions write. */
+    public List<TopicPartition> getPartitions() {
+        return List.of(getOffsetsPartition(), getStatePartition(), getClampedPartition());
     }
 
     /** Returns a group ID in this shard that the workers' prefix ACL covers. The group is never created. */

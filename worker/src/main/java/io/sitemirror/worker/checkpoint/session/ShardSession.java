@@ -26,48 +26,53 @@ import org.jspecify.annotations.Nullable;
 /**
  * The I/O of one producer epoch of a shard. The first failure ends the session, and no callback runs after the end: the
  * owner discards its memory and starts again from the stored state, so recovery and takeover are the same path.
+ *
+ * <p>Invariant: a transaction is committed only if its state records directly follow what the session has loaded or written.
+ * That excludes a concurrent session with the shard's other transactional ID.
  */
 public final class ShardSession {
-    private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(15);
+    static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(15);
+
     private static final int MAX_BATCH_SIZE = 512 << 10;
 
     private final Map<TopicPartition, Integer> sequences = new HashMap<>();
     private final List<Cancellable> reads = new ArrayList<>();
     private final ShardContext context;
     private final ShardId shard;
+    private final TransactionalIdPair transactionalIds;
     private final String routingGroup;
     private final Consumer<KafkaException> onFailure;
     private @Nullable ProducerIdentity producer;
     private long responseNanos = Long.MIN_VALUE;
+
+    /** The expected end of the state partition, including the marker of each ended transaction. */
     private long stateEndOffset;
+
     private boolean epochUnused;
     private boolean clampedPartitionAdded;
     private int pendingAppendCount;
     private volatile boolean closed;
 
-    public ShardSession(ShardContext context, ShardId shard, Consumer<KafkaException> onFailure) {
+    public ShardSession(
+            ShardContext context,
+            ShardId shard,
+            TransactionalIdPair transactionalIds,
+            Consumer<KafkaException> onFailure) {
         this.context = context;
         this.shard = shard;
+        this.transactionalIds = transactionalIds;
         this.onFailure = onFailure;
         routingGroup = shard.findRoutingGroup();
     }
 
     /** Fences earlier owners, and commits an empty transaction whose markers delimit what they wrote. */
     public void fenceShard(Runnable onSuccess) {
-        context.transactions()
-                .initProducer(
-                        shard.getTransactionalId(),
-                        TRANSACTION_TIMEOUT,
-                        guardCallback(identity -> {
-                            producer = identity;
-                            Runnable commitMarkers = () -> {
-                                epochUnused = true;
-                                beginTransaction(
-                                        () -> addStatePartitions(false, () -> endTransaction(true, onSuccess)));
-                            };
-                            checkEpoch(commitMarkers, () -> fenceShard(onSuccess));
-                        }),
-                        this::fail);
+        acquireEpoch(onSuccess);
+        transactionalIds.onSessionStarted();
+    }
+
+    public TransactionalIdPair getTransactionalIds() {
+        return transactionalIds;
     }
 
     public ProducerIdentity getProducer() {
@@ -149,6 +154,7 @@ public final class ShardSession {
     }
 
     public void endTransaction(boolean commit, Runnable onSuccess) {
+        stateEndOffset++;
         context.transactions().endTransactionOnce(getProducer(), commit, guardTask(onSuccess), this::fail);
     }
 
@@ -215,10 +221,31 @@ public final class ShardSession {
         reads.forEach(Cancellable::cancel);
     }
 
+    private void acquireEpoch(Runnable onFenced) {
+        context.transactions()
+                .initProducer(
+                        transactionalIds.getActiveId(),
+                        TRANSACTION_TIMEOUT,
+                        guardCallback(identity -> {
+                            producer = identity;
+                            checkEpoch(() -> commitMarkers(onFenced), () -> acquireEpoch(onFenced));
+                        }),
+                        this::fail);
+    }
+
+    private void commitMarkers(Runnable onSuccess) {
+        epochUnused = true;
+        beginTransaction(() -> addStatePartitions(
+                true,
+                () -> endTransaction(true, () -> {
+                    transactionalIds.onActiveFenced();
+                    onSuccess.run();
+                })));
+    }
+
     /** A coordinator that lost its log's tail issues used epochs, whose markers are rejected forever or are ambiguous. */
     private void checkEpoch(Runnable onUnused, Runnable onUsed) {
-        List<TopicPartition> partitions =
-                List.of(shard.getOffsetsPartition(), shard.getStatePartition(), shard.getClampedPartition());
+        List<TopicPartition> partitions = shard.getPartitions();
         List<Integer> usedEpochs = new ArrayList<>();
         for (TopicPartition partition : partitions) {
             reads.add(context.logs()
@@ -253,10 +280,10 @@ public final class ShardSession {
                         records.subList(0, recordCount),
                         guardCallback(result -> {
                             if (partition.equals(shard.getStatePartition())) {
-                                if (result.baseOffset() < stateEndOffset) {
-                                    // Committing the progress record would declare the lost changes stored.
-                                    fail(new KafkaException(partition + " was truncated from offset " + stateEndOffset
-                                            + " to " + result.baseOffset()));
+                                if (result.baseOffset() != stateEndOffset) {
+                                    // The log was truncated, has a repeated marker, or was written by another session.
+                                    fail(new KafkaException(partition + " ended at offset " + result.baseOffset()
+                                            + ", expected " + stateEndOffset));
                                     return;
                                 }
                                 stateEndOffset = result.baseOffset() + records.size() - remainingRecords.size();

@@ -43,7 +43,8 @@ final class ProducerLookup extends BatchedLookup<Map<Long, ProducerState>> {
                                 producer.producerId(),
                                 new ProducerState(
                                         (short) producer.producerEpoch(),
-                                        DefaultRecordBatch.incrementSequence(producer.lastSequence(), 1))));
+                                        DefaultRecordBatch.incrementSequence(producer.lastSequence(), 1),
+                                        producer.currentTxnStartOffset() >= 0)));
                 results.put(
                         new TopicPartition(topic.name(), partition.partitionIndex()),
                         new PartitionResult<>(partition.errorCode(), states));

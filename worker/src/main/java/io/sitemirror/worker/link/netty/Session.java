@@ -259,7 +259,12 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
         channel.pipeline().addLast(FRAME_DECODER_NAME, Frames.createDecoder()).addLast(this);
         if (credentials != null) {
             // A client's TLS handler writes as soon as it is added, and this session must see a failure of that write.
-            channel.pipeline().addBefore(FRAME_DECODER_NAME, null, credentials.createHandler(client, localPreamble.service().getLane()));
+            channel.pipeline()
+                    .addBefore(
+                            FRAME_DECODER_NAME,
+                            null,
+                            credentials.createHandler(
+                                    client, localPreamble.service().getLane()));
         }
         sender.requestTransmission();
     }

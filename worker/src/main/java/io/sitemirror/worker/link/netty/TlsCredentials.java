@@ -1,16 +1,16 @@
 package io.sitemirror.worker.link.netty;
 
-import io.netty.handler.ssl.OpenSslContextOption;
-import io.sitemirror.worker.link.Lane;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProtocols;
 import io.sitemirror.worker.config.TlsConfig;
+import io.sitemirror.worker.link.Lane;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -85,9 +85,11 @@ final class TlsCredentials {
         checkSite("tls.certificate", certificate, site);
         trustManager = createTrustManager(parseCertificates("tls.ca", files.ca));
         try {
-            SslContextBuilder clientBuilder = SslContextBuilder.forClient().keyManager(openText(files.certificate), openText(files.key));
+            SslContextBuilder clientBuilder =
+                    SslContextBuilder.forClient().keyManager(openText(files.certificate), openText(files.key));
             dataClientContext = buildContext(clientBuilder);
-            controlClientContext = buildContext(clientBuilder.option(OpenSslContextOption.GROUPS, CONTROL_KEY_EXCHANGE_GROUPS));
+            controlClientContext =
+                    buildContext(clientBuilder.option(OpenSslContextOption.GROUPS, CONTROL_KEY_EXCHANGE_GROUPS));
             serverContext = buildContext(SslContextBuilder.forServer(openText(files.certificate), openText(files.key)));
         } catch (IllegalArgumentException | SSLException e) {
             throw new IOException(
@@ -114,7 +116,7 @@ final class TlsCredentials {
     }
 
     SslHandler createHandler(boolean client, Lane lane) {
- SslContext clientContext = lane == Lane.CONTROL ? controlClientContext : dataClientContext;
+        SslContext clientContext = lane == Lane.CONTROL ? controlClientContext : dataClientContext;
         SslHandler handler = (client ? clientContext : serverContext).newHandler(ByteBufAllocator.DEFAULT);
         // Session applies the timeout.
         handler.setHandshakeTimeoutMillis(0);
