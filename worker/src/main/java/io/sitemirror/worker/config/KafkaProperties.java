@@ -1,5 +1,6 @@
 package io.sitemirror.worker.config;
 
+import io.sitemirror.worker.kafka.JaasConfigs;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,7 +33,7 @@ final class KafkaProperties {
     /** Throws {@link IllegalArgumentException} if Kafka defines {@code name} and rejects {@code value}. */
     static void validate(String name, String value) {
         if (name.equals(SaslConfigs.SASL_JAAS_CONFIG)) {
-            validateJaasConfig(value);
+            JaasConfigs.validateJaasConfig(value);
         }
         ConfigKey definition = DEFINITIONS.get(name);
         if (definition == null) {
@@ -45,16 +46,6 @@ final class KafkaProperties {
             }
         } catch (ConfigException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
-        }
-    }
-
-    /** Kafka's own message for a syntax error quotes the token at which parsing stopped, which can be part of a password. */
-    private static void validateJaasConfig(String value) {
-        try {
-            JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(value)));
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(
-                    "expected one allowed login module, as in 'CLASS required name=\"value\";', with \\ before each \" and \\ inside a value");
         }
     }
 }
