@@ -60,6 +60,7 @@ final class ConfigBinder {
         if (type instanceof ParameterizedType collectionType) {
             Type[] arguments = collectionType.getActualTypeArguments();
             if (collectionType.getRawType().equals(List.class)) {
+                node.rejectListWithoutBrackets();
                 return node.getElements().stream()
                         .map(element -> bindValue(element, arguments[0], siteReference))
                         .toList();

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.config;
 
+import java.util.regex.Pattern;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,8 @@ import org.yaml.snakeyaml.nodes.Tag;
 
 /** A YAML value with the location that error messages name. */
 record ConfigNode(Node node, Path file, int lineNumber, String keyPath) {
+    private static final Pattern LIST_SEPARATOR = Pattern.compile(",(?!\\d*})");
+
     boolean isNull() {
         return node.getTag().equals(Tag.NULL);
     }
@@ -33,6 +36,13 @@ record ConfigNode(Node node, Path file, int lineNumber, String keyPath) {
                         .map(element -> createChild(element, element, keyPath))
                         .toList()
                 : List.of(this);
+    }
+
+    /** Refuses {@code a, b}, which as one pattern would match neither name. A quantifier such as <code>{1,3}</code> is accepted. */
+    void rejectListWithoutBrackets() {
+        if (node instanceof ScalarNode scalar && LIST_SEPARATOR.matcher(scalar.getValue()).find()) {
+            throw createError("expected a list in brackets, such as [a, b], or ['a,b'] for one value with a comma");
+        }
     }
 
     /** Returns a mutable map of a mapping's entries in file order, with {@code normalizeKey} applied. */

@@ -1,5 +1,9 @@
 package io.sitemirror.worker.config;
 
+import java.io.StringWriter;
+import java.nio.charset.CharacterCodingException;
+import java.util.List;
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
@@ -18,6 +22,7 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 /** Reads and validates the configuration file. Every failure is an {@link InvalidConfigException}. */
 public final class ConfigReader {
     private static final int MAX_CHARACTERS = 1 << 20;
+    private static final Pattern COMMENT_START = Pattern.compile("(^|\\s)#");
 
     private ConfigReader() {}
 
@@ -31,7 +36,11 @@ public final class ConfigReader {
             if (Files.size(file) > MAX_CHARACTERS) {
                 throw new InvalidConfigException(file + ": the file exceeds the limit of " + MAX_CHARACTERS + " bytes");
             }
-            return bind(reader, file, site);
+            StringWriter text = new StringWriter();
+            reader.transferTo(text);
+            return parse(text.toString(), file, site);
+        } catch (CharacterCodingException e) {
+            throw new InvalidConfigException(file + ": expected YAML text in UTF-8");
         } catch (IOException e) {
             throw new InvalidConfigException(
                     file + ": cannot read the file (" + e.getClass().getSimpleName() + ")");
@@ -40,11 +49,8 @@ public final class ConfigReader {
 
     /** Parses {@code yaml} as the content of {@code file}. */
     public static MirrorConfig parse(String yaml, Path file, @Nullable String site) {
-        return bind(new StringReader(yaml), file, site);
-    }
-
-    private static MirrorConfig bind(Reader reader, Path file, @Nullable String site) {
-        ConfigNode root = new ConfigNode(composeDocument(reader, file), file, 1, "");
+        rejectNoBreakSpaces(yaml, file);
+        ConfigNode root = new ConfigNode(composeDocument(yaml, file), file, 1, "");
         ConfigNode sites = root.getEntries(ConfigBinder::normalizeKey).get("sites");
         Set<String> siteNames = sites == null
                 ? Set.of()
@@ -55,12 +61,24 @@ public final class ConfigReader {
                 .bind(root);
     }
 
-    private static Node composeDocument(Reader reader, Path file) {
+    /** YAML reads a no-break space as part of a key or value, so a pasted pattern would silently match nothing. */
+    private static void rejectNoBreakSpaces(String yaml, Path file) {
+        List<String> lines = yaml.lines().toList();
+        for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
+            int columnIndex = COMMENT_START.split(lines.get(lineIndex), 2)[0].indexOf('\u00A0');
+            if (columnIndex >= 0) {
+                throw new InvalidConfigException("%s, line %d, column %d: found a no-break space (U+00A0); replace it with a space"
+                        .formatted(file, lineIndex + 1, columnIndex + 1));
+            }
+        }
+    }
+
+    private static Node composeDocument(String yaml, Path file) {
         LoaderOptions options = new LoaderOptions();
         options.setCodePointLimit(MAX_CHARACTERS);
         options.setMergeOnCompose(true);
         try {
-            Node document = new Yaml(options).compose(reader);
+            Node document = new Yaml(options).compose(new StringReader(yaml));
             if (document == null) {
                 throw new InvalidConfigException(file + ": the file is empty; expected the keys 'sites' and 'tls'");
             }
@@ -74,7 +92,7 @@ public final class ConfigReader {
                             e.getProblemMark().getColumn() + 1,
                             e.getProblem()));
         } catch (YAMLException e) {
-            throw new InvalidConfigException(file + ": expected YAML text in UTF-8: " + e.getMessage());
+            throw new InvalidConfigException(file + ": invalid YAML: " + e.getMessage());
         }
     }
 }
