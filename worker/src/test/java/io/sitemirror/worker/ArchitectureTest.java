@@ -53,7 +53,8 @@ class ArchitectureTest {
 
         assertThat(findOrderViolations(rowIndexes))
                 .isNotEmpty()
-                .allMatch(violation -> getTopLevelPackage(violation.getTargetClass()).equals("sink"));
+                .allMatch(violation ->
+                        getTopLevelPackage(violation.getTargetClass()).equals("sink"));
     }
 
     @Test
@@ -68,7 +69,8 @@ class ArchitectureTest {
 
     /** Returns the row index of each top-level package in the table whose first column is "Packages". */
     private static Map<String, Integer> readRowIndexes() {
-        String table = Documents.findAll(DOCUMENT, "(?s)\\| Packages \\|(.*?)\r?\n\r?\n").get(0);
+        String table = Documents.findAll(DOCUMENT, "(?s)\\| Packages \\|(.*?)\r?\n\r?\n")
+                .get(0);
         List<String> cells = Documents.findAll(table, "(?m)^\\| (`[^|]+)");
         Map<String, Integer> rowIndexes = new HashMap<>();
         for (int rowIndex = 0; rowIndex < cells.size(); rowIndex++) {
@@ -100,6 +102,9 @@ class ArchitectureTest {
     /** Kafka annotates each top-level class of its public API. */
     private static boolean isNonPublicKafkaClass(JavaClass type) {
         return type.getPackageName().startsWith("org.apache.kafka.")
-                && !type.getBaseComponentType().reflect().getNestHost().isAnnotationPresent(InterfaceAudience.Public.class);
+                && !type.getBaseComponentType()
+                        .reflect()
+                        .getNestHost()
+                        .isAnnotationPresent(InterfaceAudience.Public.class);
     }
 }

@@ -1,12 +1,12 @@
 package io.sitemirror.worker.config;
 
-import java.util.regex.Pattern;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
@@ -40,7 +40,8 @@ record ConfigNode(Node node, Path file, int lineNumber, String keyPath) {
 
     /** Refuses {@code a, b}, which as one pattern would match neither name. A quantifier such as <code>{1,3}</code> is accepted. */
     void rejectListWithoutBrackets() {
-        if (node instanceof ScalarNode scalar && LIST_SEPARATOR.matcher(scalar.getValue()).find()) {
+        if (node instanceof ScalarNode scalar
+                && LIST_SEPARATOR.matcher(scalar.getValue()).find()) {
             throw createError("expected a list in brackets, such as [a, b], or ['a,b'] for one value with a comma");
         }
     }

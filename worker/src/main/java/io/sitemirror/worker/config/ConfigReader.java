@@ -1,16 +1,16 @@
 package io.sitemirror.worker.config;
 
-import java.io.StringWriter;
-import java.nio.charset.CharacterCodingException;
-import java.util.List;
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -67,8 +67,9 @@ public final class ConfigReader {
         for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
             int columnIndex = COMMENT_START.split(lines.get(lineIndex), 2)[0].indexOf('\u00A0');
             if (columnIndex >= 0) {
-                throw new InvalidConfigException("%s, line %d, column %d: found a no-break space (U+00A0); replace it with a space"
-                        .formatted(file, lineIndex + 1, columnIndex + 1));
+                throw new InvalidConfigException(
+                        "%s, line %d, column %d: found a no-break space (U+00A0); replace it with a space"
+                                .formatted(file, lineIndex + 1, columnIndex + 1));
             }
         }
     }

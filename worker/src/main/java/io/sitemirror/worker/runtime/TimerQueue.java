@@ -1,14 +1,20 @@
 package io.sitemirror.worker.runtime;
 
-import java.util.Comparator;
+import java.util.Objects;
 import java.util.TreeSet;
 
 /** The pending timers of one {@link Scheduler}, ordered by deadline and then by insertion. Not thread-safe. */
 public final class TimerQueue {
-    private record Timer(long deadlineNanos, long sequence, Runnable task) {}
+    private record Timer(long deadlineNanos, long sequence, Runnable task) implements Comparable<Timer> {
+        @Override
+        public int compareTo(Timer other) {
+            return deadlineNanos == other.deadlineNanos
+                    ? Long.compare(sequence, other.sequence)
+                    : Long.compare(deadlineNanos, other.deadlineNanos);
+        }
+    }
 
-    private final TreeSet<Timer> timers =
-            new TreeSet<>(Comparator.comparingLong(Timer::deadlineNanos).thenComparingLong(Timer::sequence));
+    private final TreeSet<Timer> timers = new TreeSet<>();
     private long nextSequence;
 
     public Cancellable add(long deadlineNanos, Runnable task) {
@@ -24,8 +30,6 @@ public final class TimerQueue {
 
     /** Removes and runs the timer with the earliest deadline. */
     public void runNext() {
-        Timer timer = timers.first();
-        timers.remove(timer);
-        timer.task().run();
+        Objects.requireNonNull(timers.pollFirst()).task().run();
     }
 }

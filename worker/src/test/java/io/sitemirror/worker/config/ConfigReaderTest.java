@@ -123,13 +123,15 @@ class ConfigReaderTest {
         assertThatThrownBy(() -> read(EXAMPLE + "topics:\n  exclude: [payroll,\u00A0audit]"))
                 .hasMessageContaining("line 9, column 21: found a no-break space");
 
-        TopicsConfig topics = read(EXAMPLE + "topics:\n  exclude: tmp-.{1,3} # 3\u00A0characters").topics();
+        TopicsConfig topics = read(EXAMPLE + "topics:\n  exclude: tmp-.{1,3} # 3\u00A0characters")
+                .topics();
         assertThat(topics.isIncluded("tmp-12")).isFalse();
     }
 
     @Test
     void refusesOtherEncodings() throws IOException {
-        Path file = Files.writeString(directory.resolve("latin1.yaml"), EXAMPLE + "# Zürich", StandardCharsets.ISO_8859_1);
+        Path file =
+                Files.writeString(directory.resolve("latin1.yaml"), EXAMPLE + "# Zürich", StandardCharsets.ISO_8859_1);
 
         assertThatThrownBy(() -> ConfigReader.read(file, "north")).hasMessageContaining("expected YAML text in UTF-8");
     }
