@@ -9,9 +9,11 @@ import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.ReconnectingConnection;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.runtime.Scheduler;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -60,6 +62,29 @@ class HandshakePacingTest extends TransportFixture {
             await().atMost(TIMEOUT)
                     .until(() -> IntStream.range(1, dialNanos.size())
                             .anyMatch(index -> dialNanos.get(index) - dialNanos.get(index - 1) > 2_500_000_000L));
+        }
+    }
+
+    @Test
+    void startsAControlHandshakeWithoutThePostQuantumKeyShare() throws IOException {
+        Node north = startNode("north", TLS);
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            north.transport()
+                    .connect(
+                            "harbor",
+                            new HostPort("127.0.0.1", server.getLocalPort()),
+                            Service.CHECKPOINTS,
+                            executor,
+                            new OpenRecorder(Service.CHECKPOINTS, new ArrayList<>()));
+
+            try (Socket socket = server.accept()) {
+                DataInputStream input = new DataInputStream(socket.getInputStream());
+                // A TLS record starts with its type and version.
+                input.skipNBytes(new Preamble(true, Service.CHECKPOINTS, "north").encode().length + 3L);
+                assertThat(input.readUnsignedShort())
+                        .as("size of the ClientHello")
+                        .isBetween(100, 600);
+            }
         }
     }
 
