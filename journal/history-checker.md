@@ -41,6 +41,10 @@ most of the outage. No position skipped a record.
 | Exempt every possible clamp | Less strict: an inexact translation of a commit made during an outage would pass. |
 | **Two fields** | Each distance that counted before counts in one of them. A supposed clamp that never changes counts as an error too. |
 
+The first version still reported up to 2,435 in a run whose positions stalled for 148 s. Arrival times expired after 40 s, and a scripted history
+confirmed that an older clamp then counted as an error. The checker now keeps one arrival time per 5 s for the whole run, and names the position with the largest error.
+A stall of over two minutes can still count, because commits are then evicted.
+
 The lateness itself is the product's miss of P5, and is still reported as such.
 
 ## Failures and wrong guesses

@@ -123,6 +123,7 @@ abstract class Benchmark implements Callable<Integer> {
         report.putFinal("checkpoint_age_max_s", () -> hasGroups ? window.getMaxCheckpointAgeMs() / 1e3 : Double.NaN);
         report.putFinal(
                 "translation_error_max", () -> hasGroups ? (double) window.getMaxTranslationError() : Double.NaN);
+        report.putFinalText("translation_error_position", window::getMaxTranslationErrorPosition);
         report.putFinal(
                 "late_clamp_distance_max", () -> hasGroups ? (double) window.getMaxLateClampDistance() : Double.NaN);
     }

@@ -46,6 +46,10 @@ public final class Report {
         figures.put(name, () -> toNumberNode(value.getAsDouble()));
     }
 
+    public void putFinalText(String name, Supplier<String> value) {
+        figures.put(name, () -> JSON.textNode(value.get()));
+    }
+
     public void putMove(String name, MoveStatistics move) {
         moves.put(name, move);
     }

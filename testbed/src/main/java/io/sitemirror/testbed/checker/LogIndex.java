@@ -6,11 +6,13 @@ import java.util.Arrays;
 /**
  * Where and when a {@code read_committed} reader found each record of one partition at one site.
  *
- * <p>Offsets take 12 bytes per discontinuity. Arrival times are kept for the last 40 s with traffic.
+ * <p>Offsets take 12 bytes per discontinuity. Arrival times are kept for the last 40 s with traffic, and before that
+ * for one record in every 5 s.
  */
 final class LogIndex {
     private static final int INTERVAL_MS = 250;
     private static final int MAX_INTERVAL_COUNT = 160;
+    private static final int SAMPLE_INTERVAL_MS = 5_000;
 
     private final IntArrayList runOffsets = new IntArrayList();
     private final IntArrayList runSequences = new IntArrayList();
@@ -18,6 +20,8 @@ final class LogIndex {
     private final IntArrayList intervalStartsMs = new IntArrayList();
     private final IntArrayList intervalEndSequences = new IntArrayList();
     private final IntArrayList intervalEndOffsets = new IntArrayList();
+    private final IntArrayList sampleSequences = new IntArrayList();
+    private final IntArrayList sampleTimesMs = new IntArrayList();
     private int expiredEndSequence;
     private int endSequence;
 
@@ -34,6 +38,10 @@ final class LogIndex {
             runLengths.add(1);
         }
         if (sequence >= endSequence) {
+            if (sampleTimesMs.isEmpty() || nowMs - sampleTimesMs.topInt() >= SAMPLE_INTERVAL_MS) {
+                sampleSequences.add(endSequence);
+                sampleTimesMs.add(nowMs);
+            }
             endSequence = sequence + 1;
             recordArrival(offset + 1, nowMs);
         }
@@ -55,6 +63,12 @@ final class LogIndex {
         return sequence < expiredEndSequence
                 ? 0
                 : intervalStartsMs.getInt(findFloor(intervalEndSequences, sequence) + 1);
+    }
+
+    /** Like {@link #getArrivalMs}, but an expired time is too low by at most 5 s. */
+    int getMinArrivalMs(int sequence) {
+        int sample = findFloor(sampleSequences, sequence);
+        return Math.max(getArrivalMs(sequence), sample < 0 ? 0 : sampleTimesMs.getInt(sample));
     }
 
     /** Returns the offset after the last record that had arrived by about {@code timeMs}, or 0 if none is known. */

@@ -3,6 +3,7 @@ package io.sitemirror.testbed.checker;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
 
@@ -17,7 +18,8 @@ public final class MeasurementWindow {
     private final Histogram commitAgesMs = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
     private final LongAccumulator maxPositionAgeMs = new LongAccumulator(Math::max, 0);
     private final LongAccumulator maxLateClampDistance = new LongAccumulator(Math::max, 0);
-    private final LongAccumulator maxTranslationError = new LongAccumulator(Math::max, 0);
+    private int maxTranslationError;
+    private String maxTranslationErrorPosition = "";
 
     MeasurementWindow(RunState run, int partitionCount) {
         this.run = run;
@@ -51,8 +53,13 @@ public final class MeasurementWindow {
         return maxPositionAgeMs.get();
     }
 
-    public long getMaxTranslationError() {
-        return maxTranslationError.get();
+    public synchronized long getMaxTranslationError() {
+        return maxTranslationError;
+    }
+
+    /** Describes the position with the largest translation error; empty if there was no error. */
+    public synchronized String getMaxTranslationErrorPosition() {
+        return maxTranslationErrorPosition;
     }
 
     /** Returns the largest distance, in records, from a clamped position that was too old to the next retained commit. */
@@ -81,8 +88,11 @@ public final class MeasurementWindow {
         maxPositionAgeMs.accumulate(ageMs);
     }
 
-    void recordTranslationError(int recordCount) {
-        maxTranslationError.accumulate(recordCount);
+    synchronized void recordTranslationError(int recordCount, Supplier<String> position) {
+        if (recordCount > maxTranslationError) {
+            maxTranslationError = recordCount;
+            maxTranslationErrorPosition = position.get();
+        }
     }
 
     private static double getPercentile(Histogram histogram, double percentile) {

@@ -141,7 +141,12 @@ public final class PartitionHistory {
 
     /** Returns when {@code site} first held more than {@code recordCount} records, as {@link LogIndex#getArrivalMs}. */
     synchronized int getArrivalMs(int site, int recordCount) {
-        return logs[site].getIndex().getArrivalMs(compacted ? 2 * recordCount : recordCount);
+        return logs[site].getIndex().getArrivalMs(toSequence(recordCount));
+    }
+
+    /** Returns a lower bound of that time, as {@link LogIndex#getMinArrivalMs}. */
+    synchronized int getMinArrivalMs(int site, int recordCount) {
+        return logs[site].getIndex().getMinArrivalMs(toSequence(recordCount));
     }
 
     int toRecordCount(int sequence) {
@@ -243,6 +248,10 @@ public final class PartitionHistory {
 
     String describe(int site) {
         return topicPartitions[site] + " at " + run.sites.get(site);
+    }
+
+    private int toSequence(int recordCount) {
+        return compacted ? 2 * recordCount : recordCount;
     }
 
     private ViolationKind getLossKind(int site) {

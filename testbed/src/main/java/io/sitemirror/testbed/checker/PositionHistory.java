@@ -168,7 +168,7 @@ final class PositionHistory {
     void finish(int site, int connectedSinceMs, int nowMs) {
         if ((lateClampSiteMask & (1 << site)) != 0) {
             // A position that never advanced is not a clamp.
-            run.windows.forEach(window -> window.recordTranslationError(getDistanceToCommit(observedCounts[site])));
+            recordTranslationError(site, observedCounts[site], getDistanceToCommit(observedCounts[site]), nowMs);
         }
         checkAge(site, observedCounts[site], connectedSinceMs, nowMs);
         resolveCommits(site, Integer.MAX_VALUE, connectedSinceMs, nowMs);
@@ -191,7 +191,7 @@ final class PositionHistory {
         int committedCount = highestCount;
         partition.lookUpRecordCount(site, offset, recordCount -> {
             if (recordCount > committedCount) {
-                run.windows.forEach(window -> window.recordTranslationError(recordCount - committedCount));
+                recordTranslationError(site, recordCount, recordCount - committedCount, nowMs);
                 run.violations.add(
                         ViolationKind.POSITION_SKIPS_RECORDS,
                         recordCount - committedCount,
@@ -272,12 +272,20 @@ final class PositionHistory {
             exactSiteMask |= 1 << site;
         } else if (nowMs - Math.max(connectedSinceMs, arrivalMs) > MAX_CHECKPOINT_AGE_MS) {
             Commit commit = findFirstCommitAbove(recordCount);
-            if (commit != null && arrivalMs != 0 && commit.acknowledgedMs - arrivalMs <= MAX_CHECKPOINT_AGE_MS) {
+            if (commit != null
+                    && commit.acknowledgedMs - partition.getMinArrivalMs(site, recordCount) <= MAX_CHECKPOINT_AGE_MS) {
                 lateClampSiteMask |= 1 << site;
                 run.windows.forEach(window -> window.recordLateClamp(distance));
             } else {
-                run.windows.forEach(window -> window.recordTranslationError(distance));
+                recordTranslationError(site, recordCount, distance, nowMs);
             }
+        }
+    }
+
+    private void recordTranslationError(int site, int recordCount, int distance, int nowMs) {
+        for (MeasurementWindow window : run.windows) {
+            window.recordTranslationError(
+                    distance, () -> describe(site) + " is after " + recordCount + " records at " + nowMs / 1e3 + " s");
         }
     }
 

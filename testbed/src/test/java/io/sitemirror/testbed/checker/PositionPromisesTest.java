@@ -167,11 +167,18 @@ class PositionPromisesTest {
         history.commitPosition(8);
         history.observeTranslations(5);
         assertThat(history.window.getMaxTranslationError()).isEqualTo(3);
+        assertThat(history.window.getMaxTranslationErrorPosition())
+                .isEqualTo("group billing on north.orders-0 at east is after 5 records at 21.0 s");
     }
 
     @Test
     void lateClampInABacklogViolatesTheAgeButIsNoTranslationError() {
         observeLateClamp();
+        for (int second = 0; second < 200; second++) {
+            history.nowMs += 1_000;
+            history.writeAndCopyRecords(1);
+            history.observeTranslations(10);
+        }
         history.observeTranslations(1_000);
 
         assertThat(history.finishRun()).containsOnlyKeys(ViolationKind.CHECKPOINT_TOO_OLD);
