@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
@@ -39,6 +40,7 @@ final class InMemoryOrigin {
     private Uuid topicId = new Uuid(1, 1);
     private String codec = "none";
     private volatile boolean heartbeatsSuspended;
+    private BooleanSupplier compactsAfterDelivery = () -> false;
     private int subscribeCount;
     private int leaderEpoch = 3;
 
@@ -74,6 +76,11 @@ final class InMemoryOrigin {
     /** Stops delivering {@code record}, which stays in {@link #getRecords}. */
     synchronized void compactRecord(OriginRecord record) {
         compactedRecords.add(record);
+    }
+
+    /** Lets {@code condition} decide whether the first of several delivered records is then compacted. */
+    synchronized void setCompactionAfterDelivery(BooleanSupplier condition) {
+        compactsAfterDelivery = condition;
     }
 
     synchronized boolean isCompacted(OriginRecord record) {
@@ -236,6 +243,9 @@ final class InMemoryOrigin {
                         .mapToInt(record -> TestRecords.getEncodedSize(record.key(), record.value(), record.headers()))
                         .sum();
                 credit += size;
+                if (records.size() > 1 && compactsAfterDelivery.getAsBoolean()) {
+                    compactRecord(records.get(0));
+                }
                 listener.onBlock(new RecordBlock(
                         TestRecords.packRecords(records),
                         codec,

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
@@ -74,6 +76,71 @@ class IncompleteTransactionTest extends SinkScenario {
         fixture.advanceMillis(5_000);
 
         assertThat(fixture.getCopiedHeaders(0)).extracting(OriginHeader::offset).containsExactly(0L, 2L, 3L);
+    }
+
+    @Test
+    void claimsAgainIfABatchArrivesAfterTheProducerStateWasRead() {
+        Worker formerOwner = fixture.startOwner();
+        copyRecords(1);
+        Queue<Runnable> deliveries = new ArrayDeque<>(List.of(fixture.cluster.delayNextProduceRequest()));
+        origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), 10);
+        fixture.advanceMillis(200);
+        formerOwner.process().kill();
+        coordinator.setMarkerDropFilter((id, partition) -> {
+            if (id.contains("claim") && !deliveries.isEmpty()) {
+                deliveries.remove().run();
+                fixture.simulation.schedule(Duration.ofMillis(100), coordinator::resendDroppedMarkers);
+                return true;
+            }
+            return id.equals(TRANSACTIONAL_ID) && partition.partition() == 0;
+        });
+
+        takeOver();
+
+        copyRecords(1);
+    }
+
+    @Test
+    void formerOwnerDoesNotMistakeAClaimedBatchForItsTruncatedOne() {
+        Worker formerOwner = fixture.startOwner();
+        copyRecords(2);
+        formerOwner.process().pause();
+        fixture.getLog(0).truncate(1);
+        origin.compactRecord(origin.getRecords(0).get(0));
+        dropPrimaryMarkers();
+        takeOver();
+        formerOwner.process().resume();
+        fixture.advanceMillis(1_000);
+        formerOwner.process().pause();
+        origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), 10);
+        fixture.advanceMillis(1_000);
+
+        formerOwner.process().resume();
+        fixture.advanceMillis(1_000);
+
+        assertThat(fixture.getCopiedHeaders(0)).extracting(OriginHeader::offset).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void ownerThatPausedBeforeReadingItsMarkerYieldsToAClaim() {
+        Worker formerOwner = fixture.startOwner();
+        coordinator.setMarkerDropFilter((id, partition) -> {
+            formerOwner.process().pause();
+            return id.equals(TRANSACTIONAL_ID) && partition.partition() == 1;
+        });
+        fixture.advanceMillis(1_000);
+        takeOver();
+        formerOwner.process().resume();
+        fixture.advanceMillis(1_000);
+        origin.setCompactionAfterDelivery(() -> true);
+
+        for (int index = 0; index < 20; index++) {
+            origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), 10);
+        }
+        fixture.advanceMillis(1_000);
+
+        assertThat(formerOwner.task().getStatus()).allMatch(flow -> flow.copiedRecords() == 0);
+        assertThat(fixture.getCopiedHeaders(0)).extracting(OriginHeader::offset).doesNotHaveDuplicates().endsWith(22L);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
@@ -23,13 +25,15 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 final class SinkSimulation {
     private static final int PARTITION_COUNT = 4;
     private static final int SHARD_COUNT = 2;
-    private static final int STEP_COUNT = 120;
 
     private final List<Worker> workers = new ArrayList<>();
     private final Random random;
     private final SinkFixture fixture;
     private final boolean reachesReservedEpochs;
     private Runnable additionalFault = () -> {};
+    private int maxViewDelayMs = 2_000;
+    private int stepCount = 120;
+    private int maxPauseMs = 5_000;
     private double oldTimestampProbability;
 
     SinkSimulation(long seed, Consumer<SinkFixture> customizer) {
@@ -57,7 +61,7 @@ final class SinkSimulation {
 
     void runFaults() {
         fixture.simulation.scheduleRepeatedly(Duration.ofMillis(200), fixture.cluster::expireProducers);
-        for (int step = 0; step < STEP_COUNT; step++) {
+        for (int step = 0; step < stepCount; step++) {
             appendRecords();
             fixture.simulation.advanceTime(Duration.ofNanos(random.nextInt(8_000_000)));
             injectFault();
@@ -81,10 +85,19 @@ final class SinkSimulation {
         double dropProbability = chooseFrom(List.of(0.03, 0.15));
         double restartProbability = chooseFrom(List.of(0.0, 0.01, 0.03));
         coordinator.setMarkerDropFilter((transactionalId, partition) -> random.nextDouble() < dropProbability);
+        fixture.origin.setCompactionAfterDelivery(random::nextBoolean);
+        // A former owner must outlast the timeout that precedes a claim.
+        maxViewDelayMs = 20_000;
+        maxPauseMs = 10_000;
+        stepCount = 60;
         additionalFault = () -> {
             List<OriginRecord> records = fixture.origin.getRecords(random.nextInt(PARTITION_COUNT));
             if (records.size() > 1) {
                 fixture.origin.compactRecord(records.get(Math.max(0, records.size() - 2 - random.nextInt(4))));
+            }
+            for (int burst = 0; burst < 3; burst++) {
+                appendRecords();
+                fixture.advanceMillis(random.nextInt(300));
             }
             if (random.nextDouble() < restartProbability) {
                 coordinator.resendDroppedMarkers();
@@ -147,7 +160,7 @@ final class SinkSimulation {
             }
             case 4 -> {
                 worker.process().pause();
-                scheduleWithin(5_000, worker.process()::resume);
+                scheduleWithin(maxPauseMs, worker.process()::resume);
                 reassignShardsOf(worker);
             }
             case 5 -> {
@@ -195,7 +208,7 @@ final class SinkSimulation {
 
     private void assignShard(int shard) {
         fixture.owners.set(shard, chooseFrom(workers).membership().getSelf());
-        workers.forEach(worker -> scheduleWithin(random.nextBoolean() ? 10 : 2_000, worker.membership()::refreshView));
+        workers.forEach(worker -> scheduleWithin(random.nextBoolean() ? 10 : maxViewDelayMs, worker.membership()::refreshView));
     }
 
     /** Returns the number of records that the copy still lacks. It may lack compacted ones anywhere. */
@@ -203,8 +216,9 @@ final class SinkSimulation {
         List<Long> copied = fixture.getCopiedHeaders(partition).stream()
                 .map(OriginHeader::offset)
                 .toList();
+        Set<Long> copiedSet = new HashSet<>(copied);
         List<Long> expected = fixture.origin.getRecords(partition).stream()
-                .filter(record -> !fixture.origin.isCompacted(record) || copied.contains(record.offset()))
+                .filter(record -> !fixture.origin.isCompacted(record) || copiedSet.contains(record.offset()))
                 .map(OriginRecord::offset)
                 .toList();
         for (int index = 0; index < copied.size(); index++) {
