@@ -60,6 +60,18 @@ The simulation drops 3% or 15% of all markers, compacts the origin, and in some 
 | A stalled keep-alive marker was reported as `partition_blocked` on a partition that was copying | It is no longer reported |
 | After a claim without producer state, a truncation and a change of the producer ID, the copy had no marker of P, and its records counted as foreign (5 of 30,000 seeds) | The sequence that a claim marker's offset determines identifies the producer ID |
 | `partition_blocked` stayed after compaction had removed the record that failed (1 of 30,000 seeds; not caused by claims) | Catching up clears it |
+| The late failure of a cancelled claim's request was reported as `partition_blocked` (3 of 30,000 seeds) | It is ignored |
+
+The first version of that simulation passed with each of the claim's checks removed: former owners learned of their successor
+within 2 s, before it claimed. They now stay uninformed for up to 20 s, and records are compacted right after a delivery.
+
+| Removed | Simulation, seeds 0 to 999 | `IncompleteTransactionTest` |
+|---|---|---|
+| Claims | At least 20 fail | Fails |
+| Stopping at a claim marker, which leaves the plain compare-and-swap | At least 20 | Fails |
+| Reading the first batch | 2 | Fails |
+| Repeating a claim after a conflict | 3 | Fails |
+| Each of: the check for removed entries, for the last batch's leader epoch, for a claim during a fence; the doubling | 0 | Fails |
 
 Reasoning, not a test, found that a fixed timeout never finishes a fence if every transaction is slower. It now doubles.
 

@@ -229,9 +229,9 @@ final class FencedLog implements AppendListener {
         scan = startScan(result -> onScanned(result, acknowledgedOffset));
     }
 
-    /** An incomplete transaction does not stop a partition that is already fenced. */
+    /** An incomplete transaction or an unavailable coordinator does not stop a partition that is already fenced. */
     private void onRenewalError(KafkaException error) {
-        if (!(error.getCause() instanceof ConcurrentTransactionsException)) {
+        if (!(error.getCause() instanceof RetriableException)) {
             scope.onError().accept(error);
         }
     }

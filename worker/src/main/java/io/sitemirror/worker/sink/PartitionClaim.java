@@ -97,7 +97,7 @@ final class PartitionClaim implements Cancellable {
                     .findPreparedTransaction(
                             scope.generation().getShard().getTransactionalId(),
                             result -> result.ifPresent(transaction -> findProducerStates(transaction.producer())),
-                            scope.onError());
+                            error -> { if (!ended) { scope.onError().accept(error); } });
         }
 
         @Override

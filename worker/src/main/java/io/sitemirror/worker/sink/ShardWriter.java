@@ -52,18 +52,14 @@ final class ShardWriter {
     }
 
     void runMaintenance(long nowNanos, Duration renewalInterval) {
-        boolean allFenced = true;
-        for (PartitionWriter partition : partitions.values()) {
-            partition.runMaintenance(nowNanos, renewalInterval);
-            allFenced &= partition.isFenced();
-        }
-        if (generation != null && allFenced) {
+        if (generation != null && partitions.values().stream().allMatch(PartitionWriter::isFenced)) {
             monitor.reset();
             generation.rotateExhaustedProducerId();
         } else if (generation != null) {
             monitor.pollCoordinator();
             generation.checkStalledProducer();
         }
+        partitions.values().forEach(partition -> partition.runMaintenance(nowNanos, renewalInterval));
     }
 
     void close() {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.kafka.PreparedTransactionMonitor;
 import io.sitemirror.worker.kafka.PreparedTransaction;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.time.Duration;
@@ -13,58 +14,38 @@ final class TransactionMonitor {
     private static final long MIN_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(32).toNanos();
 
-    private final SinkContext context;
-    private final String transactionalId;
-    private @Nullable PreparedTransaction transaction;
-    private long firstSeenNanos;
+    private final PreparedTransactionMonitor monitor;
+    private @Nullable PreparedTransaction stalledTransaction;
     private long timeoutNanos = MIN_TIMEOUT_NANOS;
-    private boolean stalled;
-    private boolean requestInFlight;
 
     TransactionMonitor(SinkContext context, String transactionalId) {
-        this.context = context;
-        this.transactionalId = transactionalId;
+        monitor = new PreparedTransactionMonitor(context.transactions(), context.scheduler(), transactionalId);
     }
 
     /** Returns the producer of a transaction that has been prepared for longer than the timeout, or null. */
     @Nullable
     ProducerIdentity getStalledProducer() {
-        return stalled && transaction != null ? transaction.producer() : null;
+        return stalledTransaction == null ? null : stalledTransaction.producer();
     }
 
+    /** Evaluates the last response, and requests the next. */
     void pollCoordinator() {
-        if (!requestInFlight) {
-            requestInFlight = true;
-            context.transactions()
-                    .findPreparedTransaction(
-                            transactionalId, result -> onResult(result.orElse(null)), error -> requestInFlight = false);
+        if (stalledTransaction != null && !stalledTransaction.equals(monitor.getTransaction())) {
+            stalledTransaction = null;
+            // Otherwise a cluster whose transactions all exceed the timeout would never finish a fence.
+            timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
+            LOG.info("Kafka has completed the transaction of {}.", monitor.getTransactionalId());
+        } else if (stalledTransaction == null && monitor.getPreparedNanos() >= timeoutNanos) {
+            stalledTransaction = monitor.getTransaction();
+            LOG.warn("Kafka has not completed a transaction of {}. Copying continues, except of records with old timestamps. If this persists while all brokers are healthy, restart the transaction's coordinator.", monitor.getTransactionalId());
         }
+        monitor.pollCoordinator();
     }
 
     /** Discards the observations, because every partition is fenced and polling stops. */
     void reset() {
-        transaction = null;
-        stalled = false;
+        monitor.reset();
+        stalledTransaction = null;
         timeoutNanos = MIN_TIMEOUT_NANOS;
-    }
-
-    private void onResult(@Nullable PreparedTransaction current) {
-        requestInFlight = false;
-        long nowNanos = context.scheduler().getNanoTime();
-        if (current == null || !current.equals(transaction)) {
-            if (stalled) {
-                // Otherwise a cluster whose transactions all exceed the timeout would never finish a fence.
-                timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
-                LOG.info("Kafka has completed the transaction of {}.", transactionalId);
-            }
-            transaction = current;
-            firstSeenNanos = nowNanos;
-            stalled = false;
-        } else if (!stalled && nowNanos - firstSeenNanos >= timeoutNanos) {
-            stalled = true;
-            LOG.warn(
-                    "Kafka has not completed a transaction of {}. Copying continues, except of records with old timestamps. If this persists while all brokers are healthy, restart the transaction's coordinator.",
-                    transactionalId);
-        }
     }
 }

@@ -1,5 +1,13 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicIdPartition;
+import io.sitemirror.worker.testing.ForwardingLogReader;
+import java.util.function.UnaryOperator;
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -123,24 +131,33 @@ class IncompleteTransactionTest extends SinkScenario {
 
     @Test
     void ownerThatPausedBeforeReadingItsMarkerYieldsToAClaim() {
+        List<LogCursor> cursors = new ArrayList<>();
+        fixture.readerDecorator = reader -> new ForwardingLogReader(reader) {
+            @Override
+            public LogCursor openCursor(TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
+                LogCursor cursor = super.openCursor(partition, position, isolation, listener);
+                cursor.pause();
+                cursors.add(cursor);
+                return cursor;
+            }
+        };
+        coordinator.setMarkerDropFilter((id, partition) -> id.equals(TRANSACTIONAL_ID) && partition.partition() == 1);
+        fixture.getLog(1).setHealth(Health.BELOW_MIN_ISR);
         Worker formerOwner = fixture.startOwner();
-        coordinator.setMarkerDropFilter((id, partition) -> {
-            formerOwner.process().pause();
-            return id.equals(TRANSACTIONAL_ID) && partition.partition() == 1;
-        });
-        fixture.advanceMillis(1_000);
+        fixture.readerDecorator = UnaryOperator.identity();
+        fixture.advanceMillis(100);
+        fixture.getLog(1).setHealth(Health.WRITABLE);
+        fixture.advanceMillis(300);
+        formerOwner.process().pause();
         takeOver();
+        int subscribeCount = origin.getSubscribeCount();
+
         formerOwner.process().resume();
-        fixture.advanceMillis(1_000);
-        origin.setCompactionAfterDelivery(() -> true);
-
-        for (int index = 0; index < 20; index++) {
-            origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), 10);
-        }
+        cursors.forEach(LogCursor::resume);
         fixture.advanceMillis(1_000);
 
-        assertThat(formerOwner.task().getStatus()).allMatch(flow -> flow.copiedRecords() == 0);
-        assertThat(fixture.getCopiedHeaders(0)).extracting(OriginHeader::offset).doesNotHaveDuplicates().endsWith(22L);
+        assertThat(origin.getSubscribeCount()).isEqualTo(subscribeCount);
+        copyRecords(1);
     }
 
     @Test
