@@ -38,3 +38,15 @@ and takes the outcome from `DescribeTransactions`. The described transaction is 
 ## Cost
 
 A load sends one more `InitProducerId` and three more `DescribeProducers` lookups, none of which it waits for.
+
+## Review
+
+The tail took only its own and the last stored producer ID for a translator. If a power loss removed the alternate ID's state records but
+kept its commits, they counted as an application's, and replaced a newer position at all sites (200 instead of 230 in `MissingMarkerTest`).
+The progress record now has both producer IDs.
+
+`IncompleteTransactionIT` lowers `max.message.bytes` of the state topic below a marker's size. The coordinator's handler throws on that answer, as it does on
+`UNKNOWN_SERVER_ERROR`. New workers translate in both directions past the open record, and a broker restart completes the transaction.
+
+Not solved: a deposed coordinator that has not noticed it can describe an earlier transaction of the same epoch. If the open one then aborts, the
+new owner believes that its offsets were committed, until they change or are refreshed.

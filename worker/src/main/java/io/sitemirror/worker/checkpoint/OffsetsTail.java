@@ -6,9 +6,12 @@ import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.kafka.group.GroupRecordDecoder;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -34,21 +37,30 @@ final class OffsetsTail {
     private final CommitApplier commitApplier;
     private final Scheduler clock;
     private final long translatorId;
-    private final long previousTranslatorId;
+    private final LongSet translatorIds = new LongArraySet();
     private final long knownEndOffset;
 
     /**
      * Creates a tail.
      *
      * @param translatorId the producer ID whose commits are translations
+     * @param standbyId the same for the shard's other transactional ID
      * @param progress the commits that took effect before its read offset are in the checkpoints already
      */
-    OffsetsTail(ShardState state, Scheduler clock, long translatorId, StoredShardProgress progress) {
+    OffsetsTail(
+            ShardState state,
+            Scheduler clock,
+            long translatorId,
+            OptionalLong standbyId,
+            StoredShardProgress progress) {
         this.state = state;
         commitApplier = new CommitApplier(state);
         this.clock = clock;
         this.translatorId = translatorId;
-        previousTranslatorId = progress.hasProducerId() ? progress.getProducerId() : translatorId;
+        translatorIds.add(translatorId);
+        standbyId.ifPresent(translatorIds::add);
+        translatorIds.add(progress.hasProducerId() ? progress.getProducerId() : translatorId);
+        translatorIds.add(progress.hasStandbyProducerId() ? progress.getStandbyProducerId() : translatorId);
         knownEndOffset = progress.getReadOffset();
     }
 
@@ -181,7 +193,7 @@ final class OffsetsTail {
     }
 
     private boolean isTranslator(long producerId) {
-        return producerId == translatorId || producerId == previousTranslatorId;
+        return translatorIds.contains(producerId);
     }
 
     private void removeOffset(PositionState position, long effectiveOffset) {

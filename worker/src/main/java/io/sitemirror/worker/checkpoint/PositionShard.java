@@ -235,8 +235,12 @@ final class PositionShard {
         if (progress.getSweepTimeMs() != 0) {
             sweep = new ExpirySweep(state, scheduler, progress.getSweepTimeMs());
         }
-        OffsetsTail newTail =
-                new OffsetsTail(state, scheduler, session.getProducer().producerId(), progress);
+        OffsetsTail newTail = new OffsetsTail(
+                state,
+                scheduler,
+                session.getProducer().producerId(),
+                session.getTransactionalIds().findStandbyProducerId(),
+                progress);
         tail = newTail;
         cursor = session.openCursor(
                 id.getOffsetsPartition(),
@@ -324,8 +328,13 @@ final class PositionShard {
     }
 
     private StoredShardProgress advanceProgress() {
-        progress = progress.toBuilder()
-                .setReadOffset(readPosition.offset())
+        StoredShardProgress.Builder builder = progress.toBuilder();
+        if (progress.hasProducerId()
+                && progress.getProducerId() != session.getProducer().producerId()) {
+            builder.setStandbyProducerId(progress.getProducerId());
+        }
+        session.getTransactionalIds().findStandbyProducerId().ifPresent(builder::setStandbyProducerId);
+        progress = builder.setReadOffset(readPosition.offset())
                 .setReadLeaderEpoch(readPosition.leaderEpoch())
                 .setResumeOffset(Objects.requireNonNull(tail).getResumeOffset(readPosition.offset()))
                 .setTimeMs(scheduler.getCurrentTimeMillis())

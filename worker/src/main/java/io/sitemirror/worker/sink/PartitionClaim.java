@@ -97,7 +97,11 @@ final class PartitionClaim implements Cancellable {
                     .findPreparedTransaction(
                             scope.generation().getShard().getTransactionalId(),
                             result -> result.ifPresent(transaction -> findProducerStates(transaction.producer())),
-                            error -> { if (!ended) { scope.onError().accept(error); } });
+                            error -> {
+                                if (!ended) {
+                                    scope.onError().accept(error);
+                                }
+                            });
         }
 
         @Override

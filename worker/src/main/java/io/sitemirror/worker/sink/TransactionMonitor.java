@@ -1,7 +1,7 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.kafka.PreparedTransactionMonitor;
 import io.sitemirror.worker.kafka.PreparedTransaction;
+import io.sitemirror.worker.kafka.PreparedTransactionMonitor;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,9 @@ final class TransactionMonitor {
             LOG.info("Kafka has completed the transaction of {}.", monitor.getTransactionalId());
         } else if (stalledTransaction == null && monitor.getPreparedNanos() >= timeoutNanos) {
             stalledTransaction = monitor.getTransaction();
-            LOG.warn("Kafka has not completed a transaction of {}. Copying continues, except of records with old timestamps. If this persists while all brokers are healthy, restart the transaction's coordinator.", monitor.getTransactionalId());
+            LOG.warn(
+                    "Kafka has not completed a transaction of {}. Copying continues, except of records with old timestamps. If this persists while all brokers are healthy, restart the transaction's coordinator.",
+                    monitor.getTransactionalId());
         }
         monitor.pollCoordinator();
     }

@@ -6,6 +6,7 @@ import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.checkpoint.session.ShardId;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,27 @@ class MissingMarkerTest extends PositionScenario {
 
         assertThat(east.coordinator.isStable(GROUP)).isTrue();
         assertPositions(120, 120, 120);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {50, 230})
+    void recognizesATranslationOfTheAlternateIdWhoseStoredStateWasLost(long nextPosition) {
+        SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        long durableEndOffset = stateLog.getEndOffset();
+        dropPrimaryMarkers(east, ShardId.STATE_TOPIC);
+        restartWorkers(east);
+        east.restoreMarkers();
+        commitAndWait(north, 200);
+        mesh.isolateSite(east);
+        east.killWorkers();
+        stateLog.truncate(durableEndOffset);
+        restartWorkers(east);
+
+        commitAndWait(north, nextPosition);
+        mesh.restoreAll();
+        mesh.advanceSeconds(20);
+
+        assertPositions(nextPosition, nextPosition, nextPosition);
     }
 
     @Test

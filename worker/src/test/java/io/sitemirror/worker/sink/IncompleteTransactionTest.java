@@ -1,23 +1,23 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.kafka.fetch.LogListener;
-import io.sitemirror.worker.kafka.fetch.LogPosition;
-import io.sitemirror.worker.kafka.fetch.LogCursor;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicIdPartition;
-import io.sitemirror.worker.testing.ForwardingLogReader;
-import java.util.function.UnaryOperator;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
+import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
 import io.sitemirror.worker.testing.SimulatedTransactionCoordinator;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicIdPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -134,7 +134,8 @@ class IncompleteTransactionTest extends SinkScenario {
         List<LogCursor> cursors = new ArrayList<>();
         fixture.readerDecorator = reader -> new ForwardingLogReader(reader) {
             @Override
-            public LogCursor openCursor(TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
+            public LogCursor openCursor(
+                    TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
                 LogCursor cursor = super.openCursor(partition, position, isolation, listener);
                 cursor.pause();
                 cursors.add(cursor);

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
@@ -12,8 +10,10 @@ import io.sitemirror.worker.testing.SimulatedLog.Health;
 import io.sitemirror.worker.testing.SimulatedTransactionCoordinator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -208,7 +208,8 @@ final class SinkSimulation {
 
     private void assignShard(int shard) {
         fixture.owners.set(shard, chooseFrom(workers).membership().getSelf());
-        workers.forEach(worker -> scheduleWithin(random.nextBoolean() ? 10 : maxViewDelayMs, worker.membership()::refreshView));
+        workers.forEach(
+                worker -> scheduleWithin(random.nextBoolean() ? 10 : maxViewDelayMs, worker.membership()::refreshView));
     }
 
     /** Returns the number of records that the copy still lacks. It may lack compacted ones anywhere. */

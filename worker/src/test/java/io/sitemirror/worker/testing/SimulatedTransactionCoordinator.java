@@ -246,7 +246,9 @@ public final class SimulatedTransactionCoordinator {
                 String transactionalId,
                 Consumer<Optional<PreparedTransaction>> onResult,
                 Consumer<KafkaException> onFailure) {
-            cluster.sendRequest(process, () -> Optional.ofNullable(transactions.get(transactionalId))
+            cluster.sendRequest(
+                    process,
+                    () -> Optional.ofNullable(transactions.get(transactionalId))
                             .filter(transaction -> transaction.pendingMarkerCount > 0)
                             .map(Transaction::describe),
                     onResult,

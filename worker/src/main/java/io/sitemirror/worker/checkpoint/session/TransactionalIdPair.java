@@ -7,6 +7,7 @@ import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -57,13 +58,16 @@ public final class TransactionalIdPair {
         return active.getTransactionalId();
     }
 
-    /** Returns whether {@code producerId} is known to belong to the standby ID. */
-    public boolean isStandbyProducer(long producerId) {
+    /** Returns the producer ID of the standby ID, if it is known. */
+    public OptionalLong findStandbyProducerId() {
         PreparedTransaction transaction = standby.getTransaction();
-        return producerId
-                == (transaction == null
-                        ? standbyProducerId
-                        : transaction.producer().producerId());
+        long producerId =
+                transaction == null ? standbyProducerId : transaction.producer().producerId();
+        return producerId == NO_PRODUCER_ID ? OptionalLong.empty() : OptionalLong.of(producerId);
+    }
+
+    public boolean isStandbyProducer(long producerId) {
+        return producerId == findStandbyProducerId().orElse(NO_PRODUCER_ID);
     }
 
     public PreparedTransactionMonitor getStandbyMonitor() {
