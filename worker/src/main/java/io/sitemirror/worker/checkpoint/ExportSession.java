@@ -44,6 +44,7 @@ final class ExportSession implements ConnectionHandler {
     private final Map<PositionShard, String> forwardedSites = new HashMap<>();
     private final Connection connection;
     private final Scheduler clock;
+    private final Runnable onSubscribed;
     private CheckpointEncoder encoder = new CheckpointEncoder();
     private BitSet sourceShards = new BitSet();
     private BitSet targetShards = new BitSet();
@@ -58,7 +59,8 @@ final class ExportSession implements ConnectionHandler {
     private long targetSilenceMs;
     private long updateNanos;
 
-    ExportSession(Connection connection, Scheduler clock) {
+    ExportSession(Connection connection, Scheduler clock, Runnable onSubscribed) {
+        this.onSubscribed = onSubscribed;
         this.connection = connection;
         this.clock = clock;
         updateNanos = clock.getNanoTime() - IDLE_UPDATE_INTERVAL_NANOS;
@@ -69,6 +71,7 @@ final class ExportSession implements ConnectionHandler {
         CheckpointRequest request = CheckpointRequest.parseFrom(message.nioBuffer());
         if (request.hasSubscribe()) {
             changeSubscription(request.getSubscribe());
+            onSubscribed.run();
         } else if (request.hasPoll()) {
             pollPending = true;
             targetSilenceMs = request.getMaxSilenceMs();

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 /** A worker's position mirroring on one scheduler: connects its shards with the assignments and the other sites. */
 final class PositionMirror {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    /** Lets related events, such as a subscription and its poll, share one additional tick. */
+    private static final Duration EARLY_TICK_DELAY = Duration.ofMillis(5);
+
     private static final long DARK_SITE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
     private static final Duration MAX_REFRESH_INTERVAL = Duration.ofHours(1);
 
@@ -68,6 +72,7 @@ final class PositionMirror {
     private final long startTimeMs;
     private Duration refreshInterval = MAX_REFRESH_INTERVAL;
     private List<WorkerInfo> localOwners = List.of();
+    private @Nullable Cancellable earlyTick;
     private boolean catalogLoaded;
     private boolean shardsEnabled;
     private volatile List<CheckpointStatus> status = List.of();
@@ -87,7 +92,11 @@ final class PositionMirror {
         scheduler = context.scheduler();
         startTimeMs = scheduler.getCurrentTimeMillis();
         supervisor = new ShardSupervisor(
-                context, membership, MirrorScope.of(site, config.get(), catalog.get()), this::countTranslation);
+                context,
+                membership,
+                MirrorScope.of(site, config.get(), catalog.get()),
+                this::requestTick,
+                this::countTranslation);
         server = new PositionsServer(site, this, context, transport, config);
         context.offsets()
                 .setChangeListener((partition, invalidated) ->
@@ -98,12 +107,13 @@ final class PositionMirror {
     void start() {
         Requests.serve(transport, Service.POSITIONS, scheduler, server);
         transport.listen(Service.CHECKPOINTS, scheduler, connection -> {
-            ExportSession session = new ExportSession(connection, scheduler);
+            ExportSession session = new ExportSession(connection, scheduler, this::requestTick);
             exports.add(session);
             return session;
         });
         registrations.add(config.subscribe(scheduler, unused -> applyConfiguration()));
         registrations.add(catalog.subscribe(scheduler, unused -> applyConfiguration()));
+        registrations.add(membership.getAssignments().subscribe(scheduler, unused -> requestTick()));
         registrations.add(scheduler.scheduleRepeatedly(TICK_INTERVAL, this::runTick));
         applyConfiguration();
         runTick();
@@ -112,10 +122,14 @@ final class PositionMirror {
     /** Permits running the assigned shards, which need the internal topics. */
     void enableShards() {
         shardsEnabled = true;
+        requestTick();
     }
 
     void close() {
         registrations.forEach(Cancellable::cancel);
+        if (earlyTick != null) {
+            earlyTick.cancel();
+        }
         supervisor.setOwners(List.of());
         sources.values().forEach(source -> source.importer.close());
         exports.forEach(ExportSession::close);
@@ -152,6 +166,16 @@ final class PositionMirror {
                         name,
                         unused -> new Source(
                                 new SiteImporter(transport, scheduler, site, name), scheduler.getNanoTime())));
+    }
+
+    /** Keeps the steps of a takeover from each waiting for the next tick. */
+    private void requestTick() {
+        if (earlyTick == null) {
+            earlyTick = scheduler.schedule(EARLY_TICK_DELAY, () -> {
+                earlyTick = null;
+                runTick();
+            });
+        }
     }
 
     private void runTick() {

@@ -67,6 +67,7 @@ final class PositionShard {
     private final ShardSession session;
     private final StateLoader loader;
     private final CommitConverter converter;
+    private final Runnable onLoaded;
     private final Consumer<Checkpoint> onTranslated;
     private StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
     private LogPosition readPosition = LogPosition.ofOffset(0);
@@ -91,9 +92,11 @@ final class PositionShard {
             TransactionalIdPair transactionalIds,
             MirrorScope scope,
             WaitingPositions waitingPositions,
+            Runnable onLoaded,
             Consumer<Checkpoint> onTranslated,
             Consumer<KafkaException> onFailure) {
         this.id = id;
+        this.onLoaded = onLoaded;
         this.onTranslated = onTranslated;
         scheduler = context.scheduler();
         session = new ShardSession(context, id, transactionalIds, onFailure);
@@ -296,6 +299,7 @@ final class PositionShard {
                     .build();
         }
         state.setScope(state.getScope());
+        onLoaded.run();
     }
 
     private void beginTransactionIfNeeded() {

@@ -39,13 +39,20 @@ final class ShardSupervisor {
     private final WaitingPositions waitingPositions = new WaitingPositions();
     private final ShardContext context;
     private final Membership membership;
+    private final Runnable onLoaded;
     private final Consumer<Checkpoint> onTranslated;
     private MirrorScope scope;
 
-    ShardSupervisor(ShardContext context, Membership membership, MirrorScope scope, Consumer<Checkpoint> onTranslated) {
+    ShardSupervisor(
+            ShardContext context,
+            Membership membership,
+            MirrorScope scope,
+            Runnable onLoaded,
+            Consumer<Checkpoint> onTranslated) {
         this.context = context;
         this.membership = membership;
         this.scope = scope;
+        this.onLoaded = onLoaded;
         this.onTranslated = onTranslated;
     }
 
@@ -130,7 +137,7 @@ final class ShardSupervisor {
 
         private PositionShard startShard() {
             PositionShard newShard = new PositionShard(
-                    context, id, transactionalIds, scope, waitingPositions, onTranslated, this::onFailure);
+                    context, id, transactionalIds, scope, waitingPositions, onLoaded, onTranslated, this::onFailure);
             newShard.start(continuityDeadlineNanos);
             return newShard;
         }
