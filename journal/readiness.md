@@ -23,3 +23,19 @@ Only the last was built.
   cold broker sets it. The rule is 30 s without progress of any lagging partition. A stalled majority is never left out, because the site is then unusable.
 - A dark site used to keep `/ready` at 503 unless the caller named it. It is now left out after the same 30 s. A cut link looks the same, so a site that returns
   without its link becomes ready with old positions. That has the consequences of an unplanned move; never becoming ready would keep the last running site idle.
+
+## Measurements
+
+    bin/sitemirror demo --scale 0.02 --payload random --outage 5s --step-interval 20s --seed N
+
+Alternating runs on six shared vCPUs. Incompressible records make North's backlog last about two minutes. 134 groups returned, and none skipped a record.
+
+| Seed | 1 | 2 | 3 |
+|---|---|---|---|
+| Repeats before (`a75b476`) | 100,882 | 102,462 | 109,603 |
+| Repeats after | 6,347 | 3,631 | 3,685 |
+| From North's restart to the 200, before / after, s | 25 / 104 | 24 / 121 | 27 / 154 |
+
+The load moves its groups without stopping them, so the rest is what they processed after their last checkpoint; the unplanned moves of seeds 1 and 2 repeated
+2,280 to 3,030. The first run of seed 3 with the change failed: the testbed waited a fixed two minutes for `/ready`, and the backlog was still shrinking.
+It now waits while the backlog keeps halving (`12cee56`), and the table has the run after that. Wrong guess: that this timeout was ample.

@@ -187,17 +187,25 @@ Not changed:
 ### The 30-minute run
 
 [performance.md](../docs/performance.md#bixby-with-a-30-minute-outage) has the figures. Against the run of `319c980`, a site had 6 worker cores
-instead of 24, recovery took 359 s instead of 418 s, and the maximum age was 21 s instead of 76 s. Still open:
+instead of 24, recovery took 359 s instead of 418 s, and the maximum age was 21 s instead of 76 s. Open after that run:
 
 | Observation | Evidence |
 |---|---|
 | P5 is missed for about 10 s after North's return | The coordinators had loaded after 2 s, but the workers used both cores. In the short run's profile, the optimizing compiler had 28% and the position thread 20%. Untried: delaying the backlog until the first import. |
 | It is missed again when the groups move back, despite `d8e0d4d` | North's brokers were unevenly loaded, the busiest saturated, and a coordinator moved. The cause was not isolated. |
-| Those groups repeat 15 million records | `/ready` waits for positions but not for records, and the load moves them without waiting for `failover`, so they resume from clamped positions. |
+| Those groups repeat 15 million records | `/ready` waited for positions but not for records, so they resumed from clamped positions. [Changed since](readiness.md). |
 | Positions stalled again 30 s after the killed broker's restart | Producers at East and Harbor stalled too. That broker's JVM was cold, and one at Harbor had up to 1.4 vCPUs of steal time. |
-| Workers reach 2.0 GB in a long backlog | They had 1.3 GB after a 150 s outage. The heap was not analysed. |
+| Workers reach 2.0 GB in a long backlog | They had 1.3 GB after a 150 s outage. The [fetch responses](garbage-collection.md#40-brokers) have been bounded since. |
 | Two of Harbor's three workers receive only 215-240 Mbit/s | They used 1.7 of their two cores. |
 | In its last 25 s the recovery leaves up to 60% of the link idle | Not traced; the hottest partitions probably finish last. |
+
+### A third of the load
+
+The first attempt at the [smaller run](../docs/performance.md#a-third-of-bixby) (`12cee56`) had three brokers of 5 vCPUs at East, and restarted the killed one after 23 s,
+in the backlog. That repeated the mistake of too few brokers. Local writes at East took up to 120 s, and its position shards got `CONCURRENT_TRANSACTIONS` for as long.
+The load was not sustained, recovery took 138 s and the checkpoint age reached 148 s. It was still 8 to 24 s during North's outage, and the failback repeated 772,000
+records. No record was lost, duplicated or skipped, and the largest worker had 1,022 MiB. The run exposed a [gap in the checker](history-checker.md#late-clamps-and-translation-errors).
+The published run has five brokers at East and leaves the killed one down, so it does not show that such a restart is survived within P5.
 
 ## Ten times the load
 
