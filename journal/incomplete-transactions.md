@@ -73,6 +73,8 @@ within 2 s, before it claimed. They now stay uninformed for up to 20 s, and reco
 | Repeating a claim after a conflict | 3 | Fails |
 | Each of: the check for removed entries, for the last batch's leader epoch, for a claim during a fence; the doubling | 0 | Fails |
 
+At commit da2ab54, seeds 0 to 29,999 pass, both with and without dropped markers.
+
 Reasoning, not a test, found that a fixed timeout never finishes a fence if every transaction is slower. It now doubles.
 
 `SinkIT` leaves real transactions in `PrepareCommit`: a helper partition has a higher epoch and rejects their marker.

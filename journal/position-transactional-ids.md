@@ -43,7 +43,7 @@ A load sends one more `InitProducerId` and three more `DescribeProducers` lookup
 
 The tail took only its own and the last stored producer ID for a translator. If a power loss removed the alternate ID's state records but
 kept its commits, they counted as an application's, and replaced a newer position at all sites (200 instead of 230 in `MissingMarkerTest`).
-The progress record now has both producer IDs.
+The progress record now has both producer IDs. At commit da2ab54, seeds 0 to 19,999 of `PositionSimulationTest` pass.
 
 `IncompleteTransactionIT` lowers `max.message.bytes` of the state topic below a marker's size. The coordinator's handler throws on that answer, as it does on
 `UNKNOWN_SERVER_ERROR`. New workers translate in both directions past the open record, and a broker restart completes the transaction.
