@@ -216,7 +216,10 @@ final class PositionShard {
         TransactionalIdPair transactionalIds = session.getTransactionalIds();
         String transactionalId = transactionalIds.getActiveId();
         transactionalIds.runTick(stallNanos > STALL_CHECK_NANOS || !isRunning());
-        if (transactionalIds.swapIfNeeded(isRunning()) || stallNanos > STALL_TIMEOUT_NANOS) {
+        if (transactionalIds.swapIfNeeded(isRunning())) {
+            session.fail(new KafkaException("A transaction marker is missing, so " + transactionalIds.getActiveId()
+                    + " replaces " + transactionalId));
+        } else if (stallNanos > STALL_TIMEOUT_NANOS) {
             session.fail(new TimeoutException("A transaction of " + transactionalId + " made no progress for "
                     + TimeUnit.NANOSECONDS.toMillis(stallNanos) + " ms"));
         } else if (!session.isClosed()) {

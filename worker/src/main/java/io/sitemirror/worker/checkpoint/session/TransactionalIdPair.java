@@ -18,6 +18,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 public final class TransactionalIdPair {
     private static final String PROBLEM_KIND = "position_transaction_incomplete";
+    private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
     private static final long MIN_SWAP_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     private static final long MAX_SWAP_TIMEOUT_NANOS = Duration.ofSeconds(16).toNanos();
 
@@ -40,6 +41,7 @@ public final class TransactionalIdPair {
     private long standbyProducerId = NO_PRODUCER_ID;
     private long swapTimeoutNanos = MIN_SWAP_TIMEOUT_NANOS;
     private long backoffEndNanos = Long.MIN_VALUE;
+    private long nextPollNanos;
     private boolean activeFenced;
     private boolean standbyMarkerMissing;
     private boolean standbyFenceDue;
@@ -76,10 +78,15 @@ public final class TransactionalIdPair {
 
     /** Sends the requests that are due. The active ID is polled only if its session is {@code stalled}. */
     public void runTick(boolean stalled) {
+        if (!stalled) {
+            active.reset();
+        }
+        if (context.scheduler().getNanoTime() < nextPollNanos) {
+            return;
+        }
+        postponePolls();
         if (stalled) {
             active.pollCoordinator();
-        } else {
-            active.reset();
         }
         if (standbyFenceDue || standbyFenceInFlight || standby.getTransaction() != null) {
             standby.pollCoordinator();
@@ -117,6 +124,7 @@ public final class TransactionalIdPair {
 
     /** Aborts a former owner's transaction of the standby ID, which would otherwise block consumers until its timeout. */
     void onSessionStarted() {
+        postponePolls();
         activeFenced = false;
         standbyFenceDue = true;
         sendStandbyFence();
@@ -124,6 +132,10 @@ public final class TransactionalIdPair {
 
     void onActiveFenced() {
         activeFenced = true;
+    }
+
+    private void postponePolls() {
+        nextPollNanos = context.scheduler().getNanoTime() + POLL_INTERVAL_NANOS;
     }
 
     private void sendStandbyFence() {
