@@ -167,6 +167,8 @@
         <configuration>
           <!-- These tests spend much of their time waiting for their embedded brokers. -->
           <forkCount>2</forkCount>
+          <!-- This order starts the longest tests early. -->
+          <runOrder>reversealphabetical</runOrder>
         </configuration>
       </plugin>
       <plugin>

@@ -150,13 +150,18 @@ public final class Experiment {
 
     /** Waits until {@code condition} holds. A timeout ends the scenario and fails the run. */
     public void waitUntil(String description, Duration timeout, BooleanSupplier condition) throws InterruptedException {
+        waitUntil(description, timeout, Duration.ofMillis(POLL_INTERVAL_MS), condition);
+    }
+
+    void waitUntil(String description, Duration timeout, Duration pollInterval, BooleanSupplier condition)
+            throws InterruptedException {
         long deadlineMs = getTimeMs() + timeout.toMillis();
         while (!condition.getAsBoolean()) {
             if (getTimeMs() > deadlineMs) {
                 throw new StepTimeoutException(
                         "Timed out after " + timeout.toSeconds() + " s waiting until " + description);
             }
-            waitForNextPoll();
+            runFor(pollInterval);
         }
     }
 

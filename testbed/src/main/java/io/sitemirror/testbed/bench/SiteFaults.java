@@ -15,6 +15,9 @@ public final class SiteFaults {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Each request makes the worker connect to all workers of its site. */
+    private static final Duration READY_POLL_INTERVAL = Duration.ofSeconds(1);
+
     private final Experiment experiment;
     private final Testbed testbed;
     private final HistoryChecker checker;
@@ -85,6 +88,7 @@ public final class SiteFaults {
             experiment.waitUntil(
                     request.uri() + " returns 200 or the backlog halves",
                     READY_TIMEOUT,
+                    READY_POLL_INTERVAL,
                     () -> experiment.getLastSample().backlog() < backlog / 2 || ready.getAsBoolean());
         }
     }

@@ -67,6 +67,19 @@ final class Classpaths {
         return directory.resolve("lib/*");
     }
 
+    /** Returns a hash of the paths, sizes and modification times of the jars on {@code classpath}. */
+    static String computeFingerprint(String classpath) {
+        return Integer.toHexString(Stream.of(classpath.split(File.pathSeparator))
+                .map(Path::of)
+                .flatMap(entry -> entry.endsWith("*")
+                        ? listFiles(entry.resolveSibling("."), name -> name.endsWith(".jar")).stream()
+                        : Stream.of(entry))
+                .map(Path::toFile)
+                .map(jar -> jar + " " + jar.length() + " " + jar.lastModified())
+                .toList()
+                .hashCode());
+    }
+
     private static List<Path> listFiles(Path directory, Predicate<String> nameFilter) {
         return Io.callUnchecked(() -> {
             try (Stream<Path> files = Files.list(directory)) {

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 
 /** Blocking operations with unchecked exceptions. */
 final class Io {
+    private static final long MIN_POLL_INTERVAL_MS = 25;
+    private static final long MAX_POLL_INTERVAL_MS = 100;
+
     /** File locks exclude other processes only, so threads also synchronize on these. */
     private static final Map<Path, Object> MONITORS = new ConcurrentHashMap<>();
 
@@ -80,13 +83,15 @@ final class Io {
         }
     }
 
+    /** Polls less often as time passes, because each poll takes CPU time from a starting process. */
     static void waitUntil(BooleanSupplier condition, Duration timeout, Supplier<String> failureMessage) {
         long startNanos = System.nanoTime();
         while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+            long elapsedMs = (System.nanoTime() - startNanos) / 1_000_000;
+            if (elapsedMs > timeout.toMillis()) {
                 throw new IllegalStateException("timeout after " + timeout.toSeconds() + " s: " + failureMessage.get());
             }
-            runUnchecked(() -> Thread.sleep(25));
+            runUnchecked(() -> Thread.sleep(Math.min(MAX_POLL_INTERVAL_MS, MIN_POLL_INTERVAL_MS + elapsedMs / 20)));
         }
     }
 }

@@ -40,7 +40,8 @@ record ShaperProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
             Testbed.SITES.forEach(site -> addRoutesToLocalBrokers(routes, site));
         }
         Path configFile = directory.getNodeDirectory(node).resolve("shaper.json");
-        TestbedDirectory.writeJson(configFile, new ShaperConfig(ports.getMainPort(node), links, routes));
+        TestbedDirectory.writeJson(
+                configFile, new ShaperConfig(ports.getMainPort(node), links, Testbed.HARBOR, routes));
         // A small young generation keeps each collection pause near one millisecond.
         List<String> jvmOptions = new ArrayList<>(List.of(
                 "-XX:+UseSerialGC",

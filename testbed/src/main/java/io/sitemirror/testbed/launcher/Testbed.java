@@ -127,7 +127,7 @@ public interface Testbed extends AutoCloseable {
     /** Reverts {@link #stopSite} and waits until the site is ready. A {@link #cutSite} stays in effect. */
     void startSite(String site);
 
-    /** Archives the classes that the running processes have loaded, so that later starts need less CPU time. */
+    /** Archives the classes that this testbed's processes have loaded, also after {@link #close}. Later processes of the small profile then start faster, in any testbed of the checkout. */
     void createClassArchives();
 
     /** Returns the cumulative bytes that the shaper carried. */

@@ -31,8 +31,8 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
         jvmOptions.add("-XX:ParallelGCThreads="
                 + Math.min(MAX_GC_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
         if (options.jvmProfile() == JvmProfile.SMALL) {
-            jvmOptions.addAll(List.of("-XX:-UseG1GC", "-XX:NewSize=24m"));
             jvmOptions.addAll(JavaCommand.FAST_START_OPTIONS);
+            jvmOptions.addAll(List.of("-XX:-UseG1GC", "-Xms160m", "-XX:NewSize=96m"));
         }
         if (options.workerIsolation()) {
             Path hostsFile = directory.getNodeDirectory(node).resolve("hosts");

@@ -24,7 +24,7 @@ final class Link implements AutoCloseable {
     private final EventLoop eventLoop = Sockets.createEventLoop();
     private final Transmitter outboundTransmitter = new Transmitter(this);
     private final Transmitter inboundTransmitter = new Transmitter(this);
-    private final StallDetector stallDetector = new StallDetector();
+    private final StallDetector stallDetector;
     private final Map<Flow, FlowCounter> counters = new HashMap<>();
     private final Set<ProxyConnection> connections = new HashSet<>();
     private List<Cut> cuts = List.of();
@@ -32,11 +32,12 @@ final class Link implements AutoCloseable {
     private volatile long attributedUntilNanos;
 
     /** The link's clock is {@link System#nanoTime} minus {@code originNanos}. */
-    Link(String name, LinkShape shape, long originNanos) {
+    Link(String name, LinkShape shape, long originNanos, long tickNanos) {
         this.name = name;
         this.shape = shape;
         this.originNanos = originNanos;
-        eventLoop.scheduleWithFixedDelay(this::onTick, 0, StallDetector.TICK_NANOS, TimeUnit.NANOSECONDS);
+        stallDetector = new StallDetector(tickNanos);
+        eventLoop.scheduleWithFixedDelay(this::onTick, 0, tickNanos, TimeUnit.NANOSECONDS);
     }
 
     void bindRoute(ShaperConfig.Route route) {

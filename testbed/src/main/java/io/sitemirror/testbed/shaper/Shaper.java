@@ -11,13 +11,23 @@ final class Shaper implements AutoCloseable {
     /** One minute less than the counters retain, so that no interval is overwritten while it is read. */
     private static final int MAX_SERIES_LENGTH = FlowCounter.MAX_INTERVAL_COUNT - 60_000 / FlowCounter.INTERVAL_MILLIS;
 
+    /** Precise ticks take 2% of a core per link; see journal/build-time.md. */
+    private static final long COARSE_TICK_NANOS = 20_000_000;
+
     private final long originNanos = System.nanoTime();
     private final Map<String, Link> linksByName = new HashMap<>();
     private final Map<Flow, Link> linksByFlow = new HashMap<>();
     private final Set<Cut> cuts = new HashSet<>();
 
     Shaper(ShaperConfig config) {
-        config.links().forEach((name, shape) -> linksByName.put(name, new Link(name, shape, originNanos)));
+        config.links()
+                .forEach((name, shape) -> linksByName.put(
+                        name,
+                        new Link(
+                                name,
+                                shape,
+                                originNanos,
+                                name.equals(config.budgetLink()) ? StallDetector.TICK_NANOS : COARSE_TICK_NANOS)));
         for (ShaperConfig.Route route : config.routes()) {
             Link link = getLink(route.link());
             Flow flow = new Flow(route.from(), route.to());

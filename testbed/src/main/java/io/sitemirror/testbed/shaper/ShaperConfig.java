@@ -4,8 +4,12 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 
-/** The links of a shaper, by name, and the TCP routes across them. */
-public record ShaperConfig(int controlPort, Map<String, LinkShape> links, List<Route> routes) {
+/**
+ * The links of a shaper, by name, and the TCP routes across them.
+ *
+ * @param budgetLink the link whose traffic series must be precise enough to check a budget
+ */
+public record ShaperConfig(int controlPort, Map<String, LinkShape> links, String budgetLink, List<Route> routes) {
     /** The address of the control port and of every route's target. */
     public static final String LOOPBACK = "127.0.0.1";
 

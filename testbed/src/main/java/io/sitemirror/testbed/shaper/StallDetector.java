@@ -12,8 +12,13 @@ final class StallDetector {
     /** Draining is assumed to be at least five times as fast as sending, so it takes a quarter of the stall. */
     private static final int STALL_TO_DRAIN_RATIO = 4;
 
+    private final long tickNanos;
     private long lastTickNanos;
     private long drainDeadlineNanos;
+
+    StallDetector(long tickNanos) {
+        this.tickNanos = tickNanos;
+    }
 
     void onTick(long nowNanos) {
         if (isTickOverdue(nowNanos)) {
@@ -28,6 +33,6 @@ final class StallDetector {
     }
 
     private boolean isTickOverdue(long nowNanos) {
-        return nowNanos - lastTickNanos > 2 * TICK_NANOS;
+        return nowNanos - lastTickNanos > 2 * tickNanos;
     }
 }

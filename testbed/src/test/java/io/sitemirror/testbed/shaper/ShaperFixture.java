@@ -36,7 +36,7 @@ final class ShaperFixture implements AutoCloseable {
         List<ShaperConfig.Route> routes = new ArrayList<>();
         proxyPorts.forEach((flow, port) -> routes.add(new ShaperConfig.Route(
                 "harbor", flow.from(), flow.to(), ShaperConfig.LOOPBACK, port, listener.getLocalPort())));
-        shaper = new Shaper(new ShaperConfig(0, Map.of("harbor", shape), routes));
+        shaper = new Shaper(new ShaperConfig(0, Map.of("harbor", shape), "harbor", routes));
     }
 
     Socket connectClient(Flow flow) throws IOException {

@@ -37,7 +37,7 @@ class TrafficAccountingTest {
 
     @Test
     void stallLastsFromALateTickUntilTheBuffersCanHaveDrained() {
-        StallDetector detector = new StallDetector();
+        StallDetector detector = new StallDetector(TICK_NANOS);
         detector.onTick(TICK_NANOS);
         assertThat(detector.isStalled(2 * TICK_NANOS)).isFalse();
         assertThat(detector.isStalled(101 * TICK_NANOS)).isTrue();

@@ -47,6 +47,8 @@ final class SharedTestbed extends TypeBasedParameterResolver<Testbed> implements
         @Override
         public void close() {
             testbed.close();
+            // The tests with testbeds of their own run next, and start about 60 JVMs.
+            testbed.createClassArchives();
         }
     }
 
