@@ -37,7 +37,7 @@ Only the last was built.
 | The claim's own transaction is incomplete | A new ID after 2 s, doubling to 20 s |
 | Retention or compaction removes the marker before a predecessor reads it | A writer that finds an unread offset missing creates no further batch |
 | A truncation, a claim, and a batch that ends at the predecessor's known end | A last batch in a later leader epoch than it was sent in ends the generation |
-| No producer state, while a predecessor remembers an expired one | The transaction's epoch, and 65,536 times the marker's offset as sequence. Each of the two batches then excludes the other, unless the sequences meet modulo 2^31. |
+| No producer state, while a predecessor remembers an expired one | The transaction's epoch, and a multiplicative hash of the marker's offset as sequence. Each of the two batches then excludes the other, unless the sequences meet modulo 2^31. |
 | Backfill IDs of predecessors | Fenced as usual; they are other transactional IDs |
 | Offset sync versions | The claim marker's offset and leader epoch, as for a fence marker |
 
@@ -74,6 +74,13 @@ within 2 s, before it claimed. They now stay uninformed for up to 20 s, and reco
 | Each of: the check for removed entries, for the last batch's leader epoch, for a claim during a fence; the doubling | 0 | Fails |
 
 At commit da2ab54, seeds 0 to 29,999 pass, both with and without dropped markers.
+
+A review by another model found two counterexamples:
+
+| Counterexample | Correction |
+|---|---|
+| A copy loses all records and its producer state, a new owner claims it, and a former owner's delayed batch is accepted after the marker. Any batch after a claim marker counted as copied, so the records before it were silently skipped. | Without a copied batch before the marker, only one with the claim's sequence counts |
+| Sequences were 65,536 times the marker's offset. A claiming owner that paused while its rival copied exactly that many records could append a duplicate. | A stride of 0.618 times 2^31 |
 
 Reasoning, not a test, found that a fixed timeout never finishes a fence if every transaction is slower. It now doubles.
 

@@ -177,11 +177,13 @@ final class LogTail {
 
     private boolean tryAddCopiedBatch(LogBatch batch, OriginHeader firstHeader) {
         Producer producer = new Producer(batch.producerId(), batch.producerEpoch());
-        if (claimSequences.contains(batch.baseSequence())) {
+        boolean startsClaim = claimSequences.contains(batch.baseSequence());
+        if (startsClaim) {
             // The copy may have no marker of this producer ID.
             markerProducerIds.add(producer.id());
         }
-        boolean valid = !claimSequences.isEmpty()
+        // A claim may continue the primary ID after a batch of a backfill ID.
+        boolean valid = startsClaim || (!claimSequences.isEmpty() && lastProducer != null)
                 || markersAfterLastBatch.contains(producer)
                 || producer.equals(lastProducer)
                 || (markerProducerIds.contains(producer.id()) && isNextOriginRecord(firstHeader));

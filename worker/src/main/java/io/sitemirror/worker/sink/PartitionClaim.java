@@ -19,8 +19,8 @@ final class PartitionClaim implements Cancellable {
     private static final long INITIAL_MARKER_TIMEOUT_MS = 2_000;
     private static final long MAX_MARKER_TIMEOUT_MS = 20_000;
     private static final int TIMEOUT_TO_BACKOFF_RATIO = 10;
-    /** Exceeds the record count of any batch, because each record has an origin header. */
-    private static final long SEQUENCE_STRIDE = 1 << 16;
+    /** 2^31 divided by the golden ratio, which keeps the sequences of nearby markers far apart. */
+    private static final long SEQUENCE_STRIDE = 1_327_217_885;
 
     private final FenceScope scope;
     private final Function<FencePlan, FenceScan> scanFactory;
@@ -43,7 +43,7 @@ final class PartitionClaim implements Cancellable {
      * Returns the first sequence after the claim marker at {@code markerOffset} if the broker has no producer state. It then accepts any batch, also that of a predecessor whose state has expired. With the highest epoch, and a sequence that is neither 0 nor near a predecessor's, each of the two batches excludes the other.
      */
     static int getInitialSequence(long markerOffset) {
-        return 1 + Math.floorMod((markerOffset + 1) * SEQUENCE_STRIDE, Integer.MAX_VALUE);
+        return 1 + Math.floorMod((markerOffset + 1) % Integer.MAX_VALUE * SEQUENCE_STRIDE, Integer.MAX_VALUE);
     }
 
     @Override

@@ -202,6 +202,28 @@ class IncompleteTransactionTest extends SinkScenario {
         fixture.assertCopiesComplete();
     }
 
+    @Test
+    void skipsNothingIfTruncatedLogAcceptsLaterBatchAfterAClaim() {
+        Worker formerOwner = fixture.startOwner();
+        copyRecords(3);
+        formerOwner.process().pause();
+        fixture.getLog(0).truncate(0);
+        dropPrimaryMarkers();
+        Runnable deliverNewBatch = delayNextBatch(1);
+        takeOver();
+        fixture.cluster.freezeLeaderEpochs();
+
+        formerOwner.process().resume();
+        fixture.advanceMillis(200);
+        deliverNewBatch.run();
+        fixture.advanceMillis(20_000);
+
+        assertThat(fixture.getCopiedHeaders(0))
+                .as("problems %s", fixture.problems.getProblems())
+                .extracting(OriginHeader::offset)
+                .containsExactly(3L, 0L, 1L, 2L, 3L);
+    }
+
     private void dropPrimaryMarkers() {
         coordinator.setMarkerDropFilter((id, partition) -> id.equals(TRANSACTIONAL_ID) && partition.partition() == 0);
     }
