@@ -71,3 +71,10 @@ have that effect, until the group next commits at that site.
   full rate again; link and site outages keep the lower one.
 - Dating a commit's arrival from the first observation of its offset, and lag from the last fetch, hides no violation.
 - The checker compares positions with a group's highest commit, so it cannot detect a lost rewind. The simulation does.
+
+## A reloaded source undid a rewind
+
+The fourth independent check saw a target return to an older commit for 0.4 s after its source's shard had reloaded. A commit is exported before it is stored, so the loaded
+checkpoint can be older than the exported one, and the snapshot sent it while the replayed commit awaited its conversion. After a rewind that is a higher offset, at which a consumer
+would skip the rewound records. The simulation missed it because its conversions are immediate. Such a position is now exported only once the last replayed commit is converted.
+Storing before exporting would add a transaction to every checkpoint's age. A target cannot refuse older checkpoints, because a source that lost its log's tail must be able to go back.

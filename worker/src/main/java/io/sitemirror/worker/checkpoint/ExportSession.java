@@ -198,7 +198,7 @@ final class ExportSession implements ConnectionHandler {
             if (origin == null || !position.group.included) {
                 continue;
             }
-            if (checkpoint != null && position.unstoredGenerationCount == 0) {
+            if (checkpoint != null && position.unstoredGenerationCount == 0 && !position.localCheckpointOutdated) {
                 encoder.addCheckpoint(position.group.name, origin, checkpoint);
             }
             encodeRelayedCheckpoint(position, origin, returnedSite);

@@ -301,7 +301,7 @@ final class PositionShard {
                     .setRestartTimeMs(scheduler.getCurrentTimeMillis())
                     .build();
         }
-        state.setScope(state.getScope());
+        state.finishReplay();
         onLoaded.run();
     }
 

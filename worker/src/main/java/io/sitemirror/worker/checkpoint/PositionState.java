@@ -99,6 +99,9 @@ final class PositionState {
     /** How many generations that a successor could not derive from the log are not stored yet. They delay the export. */
     int unstoredGenerationCount;
 
+    /** Whether a former owner may have exported a later local checkpoint than the loaded one, which is then not exported. */
+    boolean localCheckpointOutdated;
+
     boolean refreshDue;
     TranslationState translationState = TranslationState.NONE;
 
@@ -193,5 +196,12 @@ final class PositionState {
     void discardUnconvertedCommits() {
         unconvertedCommit = null;
         earlierUnconvertedCommit = null;
+        localCheckpointOutdated = false;
+    }
+
+    /** Lets only the last replayed commit, or a later one, become the next exported checkpoint. */
+    void finishReplay() {
+        earlierUnconvertedCommit = null;
+        localCheckpointOutdated = unconvertedCommit != null;
     }
 }

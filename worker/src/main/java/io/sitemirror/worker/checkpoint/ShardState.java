@@ -62,6 +62,12 @@ final class ShardState {
         return scope;
     }
 
+    /** Ends the replay of a takeover, and evaluates every position. */
+    void finishReplay() {
+        groups.values().forEach(group -> group.positions.values().forEach(PositionState::finishReplay));
+        setScope(scope);
+    }
+
     /** Applies {@code newScope} and evaluates every position again. */
     void setScope(MirrorScope newScope) {
         scope = newScope;
@@ -247,6 +253,7 @@ final class ShardState {
 
     void setLocalCheckpoint(PositionState position, Checkpoint checkpoint) {
         position.putCheckpoint(checkpoint);
+        position.localCheckpointOutdated = false;
         position.group.exportNanos = clock.getNanoTime();
         positionsToExport.add(position);
         requestStore(position);

@@ -183,7 +183,8 @@ final class LogTail {
             markerProducerIds.add(producer.id());
         }
         // A claim may continue the primary ID after a batch of a backfill ID.
-        boolean valid = startsClaim || (!claimSequences.isEmpty() && lastProducer != null)
+        boolean valid = startsClaim
+                || (!claimSequences.isEmpty() && lastProducer != null)
                 || markersAfterLastBatch.contains(producer)
                 || producer.equals(lastProducer)
                 || (markerProducerIds.contains(producer.id()) && isNextOriginRecord(firstHeader));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.checkpoint.session.ShardId;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.testing.SimulatedLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +23,25 @@ class PositionRecoveryTest extends PositionScenario {
         mesh.advanceSeconds(6);
 
         assertPositions(5, 5, 5);
+    }
+
+    @Test
+    void doesNotExportAStoredCheckpointThatAReplayedRewindReplaces() {
+        SimulatedLog stateLog = north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        long stateEndOffset = stateLog.getEndOffset();
+        commitAndWait(north, 10);
+        north.killWorkers();
+        stateLog.truncate(stateEndOffset);
+        // The replayed commit cannot be converted until the end offset is restored.
+        north.setEndOffset(ORIGIN, 5);
+
+        north.restoreWorkers();
+        mesh.advanceSeconds(6);
+        assertPositions(10, 10, 10);
+
+        north.setEndOffset(ORIGIN, 1_000);
+        commitAndWait(north, 20);
+        assertPositions(20, 20, 20);
     }
 
     @Test
