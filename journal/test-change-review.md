@@ -3,6 +3,48 @@
 A fault test that was wrong must be replaced by one as strict. For each range of commits, a model that wrote none of them read
 the diffs. [test-changes.md](test-changes.md) covers earlier commits.
 
+## After `bc58c34`
+
+No bound of a promise and no condition of a violation changed. The verdicts are derived from the code, unless they name a run.
+
+### Changes that are not as strict
+
+| Change | What can now pass | State |
+|---|---|---|
+| `6f2b1fc`: `/ready` waits for the backlog, and so do the failbacks of `chaos`, the demo and the outage benchmark | A defect that needs a failback onto clamped positions under load. Lower failback repeats across this commit are due to the later move. | Open. `OutageFailoverIT` still moves real consumers onto clamped positions and kills the target's workers, but its brokers have not restarted. `PositionSimulationTest` moves onto lagging copies under faults. |
+| `12cee56`: `SiteFaults.waitUntilReady` restarts its 2 minutes whenever the backlog halves | A `/ready` that is wrongly 503 for over 2 minutes, because a new minimum of the steady backlog can also be a halving | Accepted: the old timeout covered no backlog. The wait is bounded by about log2(backlog) timeouts, and P5 is checked meanwhile. |
+| `e1b4b5a`, `8de7afa`: `late_clamp_distance_max` | `translation_error_max` is 0 for a translation that is too low and later changes, if the group committed within 10 s of the record's arrival. The checker does not know whether the position was the copy's end. Contrary to a comment in `PositionHistory`, it need not violate P5: record at 0 s, commit at 9 s, wrong position from 11 to 12 s. | The two fields together are as strict: their maximum is at least the old value. Only two zeros show exact translation. |
+| `150a5d3`: no bytecode verification for the release's workers | A class that would raise `VerifyError` and that no unit test loads. No test starts a worker process with verification any more. | Open; it removes one reason for accepting `7d4592e` below |
+| `150a5d3`: larger initial heaps and shared class archives in the small profile | A marginal P5 violation after a restart, because workers start faster | Accepted: limits and the benchmark profile's workers are unchanged |
+
+### Changes that keep their limits
+
+| Change | Verdict |
+|---|---|
+| `8c7610e`, `6fade06`: `SinkSimulation` | Stricter. The existing test keeps its steps, faults and assertions, and only the new one compacts the origin. The new one skips its completeness check if a marker stays rejected, which a run counted for 36 of 1,000 seeds. Order and uniqueness are checked for all. |
+| `ca75e30`, `8c7610e`, `6fade06`: the broker models | Producer states agree with `ProducerAppendInfo` and `ProducerStateEntry`, and `FencingContract` has a test for them. Markers are dropped only on request. The modelled compaction never removes a marker's record. |
+| `eaa16d6`: `PositionSimulationTest` | Stricter: two of three draws without a fault now drop or resend markers. The other faults keep their probabilities. Markers are resent before convergence is checked, so progress during the stall is left to `MissingMarkerTest` and `IncompleteTransactionIT`. |
+| `1b3a035`: the paused owner in `IncompleteTransactionTest` | As strict: the former owner must not even subscribe, and the copy is compared exactly. |
+| `24a16c3`, `6f2b1fc`: incident names, `ReadinessTest` | Renamed or moved assertions, and added ones. |
+| `9c0a5c6`: `ArchitectureTest` | Stricter: it checks the package order, and allows only Kafka classes that are annotated as public. |
+| `150a5d3`: one Checkstyle module, `-T2` | As strict: a violation inserted into each of the four modules was reported. The modules with tests still run in sequence. |
+| `150a5d3`: shaper ticks of 20 ms, slower polling | Harbor's link, the only one that P6 is checked on, keeps 2 ms. Failbacks start up to 1 s later, and a site's start is noticed up to 75 ms later per wait. No test or seed was removed. |
+
+Other edits add tests, move them or adapt fixtures. Both simulations draw more random numbers, so a seed can select another history than before.
+
+### Product findings
+
+The review searched for a counterexample to P2 in [claims](incomplete-transactions.md).
+
+| Finding | Evidence | State |
+|---|---|---|
+| Any batch after a claim marker counted as copied, also a former owner's in a log that had lost all records. | Scenario test: the copy was 3 instead of 3, 0, 1, 2, 3, and no problem was reported. | Fixed in `7aa4d59`. The sink simulations pass seeds 0 to 999 at `a7cfc20`. |
+| The sequences of two claims without producer state met after 65,536 records, where a paused owner's first batch is accepted. | Code | `7aa4d59` moves that to over 800 million records for adjacent markers. It is not excluded. |
+| Seed 8957 of `SinkSimulationTest` does not guard the check in `GapScan` for a successor with a new producer ID. | With that check disabled, `SinkSimulationTest` and `FormerOwnerTest` pass, already at `bc58c34`. | Open; a gap in the tests only |
+
+The assumptions about sequences, deduplication and markers of an equal epoch agree with Kafka's source. A claim marker that the
+cleaner has emptied is read as a missing offset, which also stops a former owner.
+
 ## After `6ff8d8b`
 
 No test was run for this review; the verdicts are derived from the code and from Kafka's source. No bound of a promise, seed or
