@@ -14,7 +14,7 @@ No bound of a promise and no condition of a violation changed. The verdicts are 
 | `6f2b1fc`: `/ready` waits for the backlog, and so do the failbacks of `chaos`, the demo and the multi-host `recovery` benchmark | A defect that needs a failback onto clamped positions under load. Lower failback repeats across this commit are due to the later move. | Open. `OutageFailoverIT` still moves real consumers onto clamped positions and kills the target's workers, but its brokers have not restarted. `PositionSimulationTest` moves onto lagging copies under faults. |
 | `12cee56`: `SiteFaults.waitUntilReady` restarts its 2 minutes whenever the backlog halves | A `/ready` that is wrongly 503 for over 2 minutes, because a new minimum of the steady backlog can also be a halving | Accepted: the old timeout covered no backlog. The wait is bounded by about log2(backlog) timeouts, and P5 is checked meanwhile. |
 | `e1b4b5a`, `8de7afa`: `late_clamp_distance_max` | `translation_error_max` is 0 for a translation that is too low and later changes, if the group committed within 10 s of the record's arrival. The checker does not know whether the position was the copy's end. Contrary to a comment in `PositionHistory`, it need not violate P5: record at 0 s, commit at 9 s, wrong position from 11 to 12 s. | The two fields together are as strict: their maximum is at least the old value. Only two zeros show exact translation. |
-| `150a5d3`: no bytecode verification for the release's workers | A class that would raise `VerifyError` and that no unit test loads. No test starts a worker process with verification any more. | Open; it removes one reason for accepting `7d4592e` below |
+| `150a5d3`: no bytecode verification for the release's workers | A class that would raise `VerifyError` and that no unit test loads. No test starts a worker process with verification any more. | Reverted |
 | `150a5d3`: larger initial heaps and shared class archives in the small profile | A marginal P5 violation after a restart, because workers start faster | Accepted: limits and the benchmark profile's workers are unchanged |
 
 ### Changes that keep their limits

@@ -66,7 +66,7 @@
         <configuration>
           <environmentVariables>
             <!-- The optimizing compiler of each short-lived worker would take most of a small machine. -->
-            <SITEMIRROR_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote</SITEMIRROR_JAVA_OPTS>
+            <SITEMIRROR_JAVA_OPTS>-XX:TieredStopAtLevel=1</SITEMIRROR_JAVA_OPTS>
           </environmentVariables>
           <systemPropertyVariables>
             <release.name>${project.build.finalName}</release.name>
