@@ -36,9 +36,12 @@ final class CatchUpTracker {
 
     CatchUpStatus updateStatus(List<? extends Partition> partitions, long nowNanos) {
         Map<Partition, Long> offsets = new HashMap<>();
+        long joiningCount = 0;
         for (Partition partition : partitions) {
             if (isLagging(partition, nowNanos)) {
                 offsets.put(partition, partition.getCopiedOffset());
+            } else if (!partition.hasCaughtUp()) {
+                joiningCount++;
             }
         }
         if (!offsets.equals(laggingOffsets)) {
@@ -46,7 +49,7 @@ final class CatchUpTracker {
         }
         laggingOffsets = offsets;
         hasCurrentPartition = offsets.size() < partitions.size();
-        return new CatchUpStatus(offsets.size(), TimeUnit.NANOSECONDS.toMillis(nowNanos - changeNanos));
+        return new CatchUpStatus(offsets.size(), TimeUnit.NANOSECONDS.toMillis(nowNanos - changeNanos), joiningCount);
     }
 
     private boolean isLagging(Partition partition, long nowNanos) {

@@ -81,6 +81,10 @@ public final class Readiness {
         long laggingCount = flow.catchUp().laggingPartitionCount();
         long unchangedMs = flow.catchUp().unchangedMs();
         String partitions = laggingCount + " of " + flow.partitionCount() + " partitions from " + flow.origin();
+        if (flow.catchUp().joiningPartitionCount() > 0) {
+            failures.add("The lag of " + flow.catchUp().joiningPartitionCount() + " partitions from " + flow.origin()
+                    + " is not known yet.");
+        }
         if (laggingCount == 0) {
             if (unchangedMs < CLAMP_DELAY_MS + maxCheckpointAgeMs) {
                 failures.add("Positions may not have followed the records from " + flow.origin() + " yet.");

@@ -66,7 +66,8 @@ public final class SiteAggregator {
         boolean complete = flows.getCurrent().count() == reports.size();
         return new CatchUpStatus(
                 flows.getSum(flow -> flow.catchUp().laggingPartitionCount()),
-                complete ? flows.getMin(flow -> flow.catchUp().unchangedMs()) : 0);
+                complete ? flows.getMin(flow -> flow.catchUp().unchangedMs()) : 0,
+                flows.getSum(flow -> flow.catchUp().joiningPartitionCount()));
     }
 
     private static @Nullable Double estimateRecoverySeconds(Selection<FlowStatus> flows) {

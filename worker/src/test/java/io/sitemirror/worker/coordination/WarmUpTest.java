@@ -80,7 +80,8 @@ class WarmUpTest {
             warmUp.addSample(
                     new WorkerSample(
                             uptimeMs,
-                            List.of(new FlowStatus("east", 10, activeCount, 0, 0, 0, 0, 0, 0, new CatchUpStatus(0, 0))),
+                            List.of(new FlowStatus(
+                                    "east", 10, activeCount, 0, 0, 0, 0, 0, 0, new CatchUpStatus(0, 0, 0))),
                             List.of(new CheckpointStatus("east", 0, 0, 0, 0, ageMs, true)),
                             List.of()),
                     uptimeMs > assignedAfterMs);

@@ -38,7 +38,16 @@ class HttpEndpointsIT {
     private static final WorkerSample SAMPLE = new WorkerSample(
             1_000,
             List.of(new FlowStatus(
-                    "north", 3_000, 2_999, 1, 7, 7_000, 123_456, 42_000, Long.MAX_VALUE, new CatchUpStatus(1, 32_000))),
+                    "north",
+                    3_000,
+                    2_999,
+                    1,
+                    7,
+                    7_000,
+                    123_456,
+                    42_000,
+                    Long.MAX_VALUE,
+                    new CatchUpStatus(1, 32_000, 0))),
             List.of(new CheckpointStatus("north", 20, 3, 0, 9, 800, true)),
             List.of(new PeerTraffic("north", "records", 2, 10, 20)));
 

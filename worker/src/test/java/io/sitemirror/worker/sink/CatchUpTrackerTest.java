@@ -15,23 +15,23 @@ class CatchUpTrackerTest {
 
     @Test
     void partitionOfAStartingWorkerLagsUntilItHasCaughtUp() {
-        assertThat(updateStatus(0)).isEqualTo(new CatchUpStatus(1, 0));
-        assertThat(updateStatus(2)).isEqualTo(new CatchUpStatus(1, 2_000));
+        assertThat(updateStatus(0)).isEqualTo(new CatchUpStatus(1, 0, 0));
+        assertThat(updateStatus(2)).isEqualTo(new CatchUpStatus(1, 2_000, 0));
 
         copy.offset++;
-        assertThat(updateStatus(3)).isEqualTo(new CatchUpStatus(1, 0));
+        assertThat(updateStatus(3)).isEqualTo(new CatchUpStatus(1, 0, 0));
 
         copy.caughtUpSeconds = 4;
-        assertThat(updateStatus(4)).isEqualTo(new CatchUpStatus(0, 0));
+        assertThat(updateStatus(4)).isEqualTo(new CatchUpStatus(0, 0, 0));
 
         copy.offset++;
-        assertThat(updateStatus(6)).isEqualTo(new CatchUpStatus(0, 2_000));
+        assertThat(updateStatus(6)).isEqualTo(new CatchUpStatus(0, 2_000, 0));
     }
 
     @Test
     void lagBetweenTheThresholdsChangesNothing() {
         copy.caughtUpSeconds = 1;
-        assertThat(updateStatus(11)).isEqualTo(new CatchUpStatus(0, 11_000));
+        assertThat(updateStatus(11)).isEqualTo(new CatchUpStatus(0, 11_000, 0));
         assertThat(updateStatus(12).laggingPartitionCount()).isOne();
 
         copy.caughtUpSeconds = 7;
@@ -47,8 +47,8 @@ class CatchUpTrackerTest {
         updateStatus(1);
         copies.add(new Copy(2));
 
-        assertThat(updateStatus(5)).isEqualTo(new CatchUpStatus(0, 5_000));
-        assertThat(updateStatus(6)).isEqualTo(new CatchUpStatus(1, 0));
+        assertThat(updateStatus(5)).isEqualTo(new CatchUpStatus(0, 5_000, 1));
+        assertThat(updateStatus(6)).isEqualTo(new CatchUpStatus(1, 0, 0));
     }
 
     private CatchUpStatus updateStatus(long nowSeconds) {

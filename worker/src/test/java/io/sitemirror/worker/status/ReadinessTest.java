@@ -33,7 +33,7 @@ class ReadinessTest {
             String expectedFailures,
             String expectedExclusions) {
         SiteStatus status =
-                aggregateSamples(createSample(new CatchUpStatus(laggingCount, unchangedMs), ageMs, connectionCount));
+                aggregateSamples(createSample(new CatchUpStatus(laggingCount, unchangedMs, 0), ageMs, connectionCount));
 
         Readiness readiness = new Readiness(status, List.of());
 
@@ -44,11 +44,19 @@ class ReadinessTest {
 
     @Test
     void waitsForAWorkerThatReportsNoFlowYet() {
-        WorkerSample current = createSample(new CatchUpStatus(0, 60_000), 900, 1);
+        WorkerSample current = createSample(new CatchUpStatus(0, 60_000, 0), 900, 1);
         WorkerSample starting = new WorkerSample(0, List.of(), current.checkpoints(), List.of());
 
         assertThat(new Readiness(aggregateSamples(current, starting), List.of()).getFailures())
                 .hasSize(1);
+    }
+
+    @Test
+    void waitsUntilTheLagOfATakenOverPartitionIsKnown() {
+        SiteStatus status = aggregateSamples(createSample(new CatchUpStatus(0, 60_000, 2), 900, 1));
+
+        assertThat(new Readiness(status, List.of()).getFailures())
+                .containsExactly("The lag of 2 partitions from north is not known yet.");
     }
 
     @Test

@@ -17,7 +17,7 @@ class SiteAggregatorTest {
 
         assertThat(status.flows().get(0))
                 .isEqualTo(new SiteStatus.Flow(
-                        "north", 20, 18, 2, 3_000, 3_000_000, 6_000, 60_000, 3.0, new CatchUpStatus(4, 2_000)));
+                        "north", 20, 18, 2, 3_000, 3_000_000, 6_000, 60_000, 3.0, new CatchUpStatus(4, 2_000, 0)));
         assertThat(status.links()).containsExactly(new SiteStatus.Link("uplink", List.of("north"), 400, 800, 8_000));
         assertThat(status.checkpoints().get(0).ageMs()).isEqualTo(900);
     }
@@ -59,7 +59,7 @@ class SiteAggregatorTest {
                         backlogRecords,
                         60_000,
                         Long.MAX_VALUE,
-                        new CatchUpStatus(2, backlogRecords))),
+                        new CatchUpStatus(2, backlogRecords, 0))),
                 List.of(new CheckpointStatus("north", 5, 0, 0, 0, checkpointAgeMs, true)),
                 List.of(new PeerTraffic("north", "records", 1, seconds * 50, seconds * 500)));
     }
