@@ -22,8 +22,8 @@ alternating runs with Java 17, on a shared 32-vCPU machine with a load average o
 Class-data sharing looked like the obvious gain, and is not used for a first start. It saves about 1.3 s of CPU per broker, but creating the 66 MB
 archive took 16 s, after a training run. A fresh clone, which is what the demo and CI run on, would be slower.
 
-A long `chaos` run restarts about 150 JVMs, so it does archive the running processes' classes (`jcmd VM.cds`). That took 23 s on
-8 busy cores and 58 s on 8 saturated ones. Its gain per restart was not measured again.
+A long `chaos` run restarts about 150 JVMs, so it does create archives. With `jcmd VM.cds` that took 23 s on
+8 busy cores and 58 s on 8 saturated ones. [build-time.md](build-time.md) has the current method and its gain.
 
 The `small` profile also skips bytecode verification. Together with transparent huge pages, which the profile does not set, that
 shortened the time until `chaos` starts its groups from 28 s to 21 and 25 s on 8 cores (single runs).
@@ -69,36 +69,4 @@ depends on the wall clock.
 
 ## `mvn verify` on two cores
 
-The shared testbed ran until its JVM ended, so its ten processes competed with `DemoIT` and `LostTailIT`. Those tests now run
-in a second JVM. One run under `taskset`, with other work on the same cores, passed in 23.5 minutes and used 28.5 minutes of user CPU time;
-the target is 20. The longest tests were `ChaosIT` (225 s), `SecuredDeploymentIT` (199 s), `DemoIT` (159 s) and `LostTailIT` (129 s).
-
-Later runs had two cores of a machine whose other 30 were loaded. Its speed varied by more than any change gained: compiling
-the worker took between 26 and 55 s. **The target of 20 minutes has not been shown.** Single runs from a fresh clone, in seconds:
-
-| Phase | `6ff8d8b` | `b952c59` | `7a302cb` |
-|---|---|---|---|
-| Compiling the worker, as a measure of the machine | 37 | 55 | 44 |
-| The worker's unit tests and simulations | 183 | 209 | 165 |
-| The worker's integration tests | 130 | 91 | 91 |
-| The shared testbed | 189 | 321 | 237 |
-| `LostTailIT` | 158 | 208 | 175 |
-| `ChaosIT` | 183 | 272 | 244 |
-| `DemoIT` | 145 | 174, [failed](striping-and-reconnection.md#handshakes-at-the-end-of-an-outage) | 173 |
-| `SecuredDeploymentIT` | 94 | 103 | 99 |
-| Total, minutes | 20.9 | 26.5 | 23.2 |
-
-| Change | Gain by itself |
-|---|---|
-| Less inlining in the unit tests' JVM | 296 to 221 s of CPU time for the simulations, both with huge pages |
-| Huge pages and a young generation of 128 MB there | 285 to 268 s. Huge pages alone cost 30 s of system time. |
-| Huge pages in Maven's JVM | 172 to 157 s of CPU time for `test-compile` |
-| Two JVMs for the worker's integration tests | About 40 s |
-| One broker at East and Harbor in `LostTailIT`; only C1 in `SecuredDeploymentIT` | Below the variation |
-
-The first three are single, simultaneous runs, and only the last column has them. Running `ChaosIT` beside `LostTailIT` was a mistake. It
-looked half idle, because its processes have a nice value and their time was counted as another user's. Together, on cores that other work
-used too, they took more than 10 minutes, and `ChaosIT` timed out.
-
-The testbeds are bound by CPU although they carry few records. In the shared one, the brokers' request threads took 78 s of CPU time, the
-workers' link threads 70 s, their C1 compilers 45 s, and the shaper 27 s.
+[build-time.md](build-time.md) has the measurements, including those of the test JVMs' options.
