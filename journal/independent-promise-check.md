@@ -2,8 +2,8 @@
 
 The testbed's history checker comes from the same project as the workers, so it can share their mistakes. This check was
 made by a model that wrote no product code and did not read the `load` and `checker` packages. Its recorder and checker
-were written for the purpose and are not in the repository. A [second](#second-check) and a [third check](#third-check)
-cover later commits.
+were written for the purpose and are not in the repository. A [second](#second-check), a [third](#third-check) and a
+[fourth check](#fourth-check) cover later commits.
 
 ## Promises and checks
 
@@ -253,3 +253,72 @@ Of 57 planned moves, six in D delivered 208 to 499 records again. All were outst
 Not covered: later commits, among them b05de39 and 3c55766; scale; an actual restore or rebuild; packet loss, power loss and
 unclean elections; rewinds, conflicts, position expiry and Streams groups. P6 was tested lightly: the link was above 85% of its
 budget for at most 17 s per run. P5 without saturation rests on one run of 107 s, with no broker or site fault.
+
+## Fourth check
+
+Made by a fourth model that wrote no product code and did not use `load` or `checker`. It aimed at the changes since bc58c34:
+claims, alternate transactional IDs, `/ready` and the renamed incidents. It keeps the third check's recorder and checks,
+without the probe groups, at about 300 to 450 records/s, and adds:
+
+| Promise | Source | Check on the record |
+|---|---|---|
+| Rewinds propagate, in causal order | failover.md | Nine groups commit random offsets every 0.7, 3 or 13 s, with a sequence number as metadata. No translation is above its commit, late, or older than the one before it. A planned move starts at the last commit. |
+| Copying and translating continue without a transactional ID | guarantees.md | Copy lag and checkpoint age while `ListTransactions` shows the IDs as prepared |
+| `/ready` is not 200 while a copy is behind | failover.md | Each worker is polled every 0.5 s. At a 200, no record acknowledged over 14 s ago is missing, unless the body names its origin. |
+| A move after a 200 repeats only the last seconds | failover.md | The age of the oldest repeat |
+| `offsets_deleted` names the exact range | guarantees.md | A copy equals the origin's sequence without the logged ranges |
+
+| Run | Brokers, workers per site | Faults |
+|---|---|---|
+| G | 1, 2 | All 48 sink and position IDs of East and Harbor get an incomplete transaction. Their workers are then paused and resumed three times, cut from the broker while paused, and one is killed. Three moves; both brokers restart. |
+| H | 1, 2, Harbor on 3.9.1 | `max.message.bytes=70` makes a copy reject a takeover's markers, and `__sitemirror.checkpoints` those of translations. Then pauses, moves and restarts. |
+| I | 3, 2, North on 3.9.1 | A frozen broker and paused workers at two sites; Harbor dark; failback at the first 200, after 48 s of backlog |
+| J | 1, 2 | A cut, a worker killed in its backlog, and failback; a cut longer than the retention of two topics; pauses |
+| K | 1, 3, East on 3.9.1 | As G |
+
+For G and K, the recorder gives a partition of its own a higher producer epoch, and adds it to the worker's transaction with one
+raw `AddPartitionsToTxn` request. A first attempt let that partition reject markers by size. The coordinator then also drops the
+other transactions in the same response, which blocked both IDs of two shards: a documented limit. That run was ended early and not checked.
+
+**The checker can fail.** Each of 22 doctorings of run G added the expected violation: 16 earlier ones, a lost rewind, a translation
+raised or lowered by 1, an old translation written again, a wrong start after a planned move, and a late copy while `/ready` is 200.
+Two false alarms were corrected: copies of the recorder's own topic counted against P3, and four age samples waited for a commit
+that the next one had reverted.
+
+### Results at fa7ba99
+
+| | G | H | I | J | K |
+|---|---|---|---|---|---|
+| Median use of 18 vCPUs | 58% | 44% | 79% | 62% | 73% |
+| Saved records | 76,468 | 52,994 | 47,752 | 73,818 | 80,393 |
+| Fetched offsets | 117,812 | 61,627 | 56,651 | 86,797 | 112,878 |
+| Rewinds | 5,950 | 5,391 | 5,402 | 5,590 | 6,203 |
+| Transactions seen incomplete for over 5 s; claim IDs | 48; 112 | 11; 14 | 0; 21 | 0; 0 | 48; 91 |
+| Lost, duplicated, reordered, altered or skipped | 0 | 0 | 0 | 359 expired, all logged | 0 |
+| Repeats in planned moves | 0 | 0 | | 0 | 0 |
+| Slowest acknowledgement without a broker fault | 1.0 s | 1.9 s | 2.4 s | 1.0 s | 1.2 s |
+| Maximum checkpoint age without a broker fault | 6.6 s | 7.2 s | 7.5 s | 3.4 s | 7.6 s |
+| The same with one | 22.0 s | 21.2 s | 12.1 s | | 30.1 s |
+| Copy lag with incomplete transactions, current timestamps | 6.5 s | 5.6 s | | | 5.7 s |
+| Peak second over budget | 0.600 | 0.915 | 0.860 | 0.929 | 0.716 |
+
+P1 to P7 held within the assumptions of guarantees.md. In G, H and K the broker fault is the restart of a site's only broker.
+Acknowledgement times include a `linger.ms` of up to 1.5 s. Old timestamps waited for the coordinator's restart, up to 132 s, as
+documented. The failback in I repeated 135 records, none processed more than 1.7 s before.
+
+| Finding | State |
+|---|---|
+| When a source's position shard reloaded, a healthy target got an older commit than it had, for about 0.4 s. That undid rewinds, one of them 16 s after its translation. 24 positions in two events of G. | Changed by a7cfc20 |
+| `/ready` answered 200 for up to 3.5 s after a worker's eviction, although a copy was up to 54 s behind. All three takeovers of that copy in H. | Changed by e7360f5 |
+| With two deleted ranges in one partition, the log has both and `status` only the last | Reported |
+| Just after a worker resumes, `/ready` counts partitions at both owners: "2 of 103" of 66 | Reported |
+
+Two observations in I are not counted as findings. At Harbor's restart, 84 positions were older for one poll, among them the
+application's own commits at Harbor, which points to the coordinator's loading. And `/ready` was 200 while the recorder lacked records for
+31 s, but its readers had Kafka's 30 s request timeout and a frozen broker, so the record cannot tell which was late.
+
+Of the third check's open findings, P5 with a worker killed in a backlog held (3.0 s in J), and so did P5 at a site's return (7.5 s in I).
+No run raised `duplicate_records`, `possible_duplicates` or `origin_unverified`, so the second is untested.
+
+Not covered: scale, packet loss, power loss, unclean elections, restores, offsets in compaction gaps, conflicts, position expiry,
+Streams groups, and permanently incomplete transactions with three replicas. The link was above 85% of its budget for at most 11 s per run.
