@@ -205,7 +205,8 @@ The first attempt at the [smaller run](../docs/performance.md#a-third-of-bixby) 
 in the backlog. That repeated the mistake of too few brokers. Local writes at East took up to 120 s, and its position shards got `CONCURRENT_TRANSACTIONS` for as long.
 The load was not sustained, recovery took 138 s and the checkpoint age reached 148 s. It was still 8 to 24 s during North's outage, and the failback repeated 772,000
 records. No record was lost, duplicated or skipped, and the largest worker had 1,022 MiB. The run exposed a [gap in the checker](history-checker.md#late-clamps-and-translation-errors).
-The published run has five brokers at East and leaves the killed one down, so it does not show that such a restart is survived within P5.
+The published run has six larger brokers at East and leaves the killed one down, so it does not show that such a restart is survived within P5.
+Its broker kill produced late clamps of up to 2,330 records and no translation error, which supports the explanation of the 96,996.
 
 ## Ten times the load
 
