@@ -71,6 +71,54 @@ The load no longer fitted on that host, so the figures in [performance.md](../do
 machines held every promise: `af19da4` with 27.4 s and an age of 8.6 s, and `9f1208f` with 24.8 to 30.9 s and 7.9 to 9.6 s. The older code did not
 run the demo there, so the shares of the code and of the machine are unknown.
 
+## The cost of the takeover and transaction changes
+
+Between `bc58c34` and `6f11306`, position shards got a catch-up phase without transaction intervals and an
+[alternate transactional ID](position-transactional-ids.md), the sink got claims, fetch responses became smaller, and `/ready` began to wait for
+the backlog. The full-load demo ran alternately on one otherwise idle machine, whose host withheld less than 0.1 vCPU. Every promise held, and
+no record was skipped. RSS was sampled every 2 s.
+
+| Seeds 2, 3, 4 | `bc58c34` | `6f11306` |
+|---|---|---|
+| Recovery, s | 25.0, 27.5, 25.0 | 24.5, 26.8, 25.6 |
+| Maximum checkpoint age, s | 8.8, 8.9, 7.8 | 8.3, 8.7, 8.4 |
+| Highest age in the progress lines: while the groups start | 6.2, 5.7, 6.4 | 4.8, 6.5, 6.1 |
+| The same in the backlog, before the kill | 5.0, 5.6, 4.2 | 4.8, 3.4, 4.3 |
+| The same after the kill | 7.5, 8.3, 6.5 | 8.3, 7.0, 6.9 |
+| The same during North's restart | 5.6, 6.0, 3.4 | 5.4, 5.9, 5.2 |
+| From North's restart until it is ready, s | 29, 33, 30 | 29, 33, 30 |
+| Repeats at the failover, thousands | 126, 93, 127 | 118, **365, 382** |
+| Repeats at the failback, thousands | 32, 30, 405 | 19, 72, 145 |
+| Largest worker RSS, GB | 1.22, 1.24, 1.13 | 1.22, 1.32, 1.22 |
+| CPU time of the machine, s | 4,505, 4,743, 4,561 | 4,570, 4,654, 4,554 |
+| Logged reloads of position shards | 0, 0, 2 | **34, 30, 32** |
+
+- Recovery, age and CPU time did not change measurably. The sink reported no incomplete transaction, and no reload was logged for a conflicting state append.
+- **Shards swap their transactional IDs in an ordinary site restart.** All of the new reloads were logged as transactions without progress. Only the first two lines of each run
+  were kept. They had waited 0.1 to 1 s, so they were swaps of the transactional ID and not the timeout of 12 s. Their times are near the end of
+  North's coordinator load, which probably delays the markers. North was ready no later.
+- Two failovers repeated three times as many records. The baseline's run had 380,000 too, and one failback of `bc58c34` had 405,000, so three
+  runs cannot separate the code from chance. The cause was not isolated.
+
+## The suite on a contended host
+
+The [full-load suite](../docs/performance.md#full-load) ran alternately with seeds 1 to 3 while the host withheld 4 to 11 of the 32 vCPUs. The
+baseline's testbed had the current `PRECISE_LAG_BACKLOG_S`. The withheld share differs between runs, so the ratios do not measure the code. All promises
+other than P5 held.
+
+| | `1cd5140` | `baseline` |
+|---|---|---|
+| Withheld vCPUs, mean of the run | 6.1, 6.7, 3.9 | 11.4, 4.0, 6.8 |
+| Load sustained | Yes, **no**, yes | **No, no, no** |
+| P5 | **Violated with 10.2 s** while the groups started, held, held | **Violated with 12.0 s**, held, **violated with 10.9 s** |
+| Recovery, s | 13.1, 16.1, 13.0 | 35.8, 25.4, 24.2 |
+| Maximum checkpoint age after the warm-up, s | 9.8, 9.7, 7.7 | 10.1, 9.96, 8.6 |
+| Budget used | 77%, 66%, 74% | 44%, 53%, 56% |
+| North-East lag p99 in the backlog, worse flow, ms | 638, 730, 418 | 1,314, 1,480, 525 |
+| Steady lag p99 of the worst flow, ms | 616, 481, 373 | 782, 199, 472 |
+| Steady worker CPU per record, µs | 54, 60, 57 | 57, 60, 63 |
+| Largest worker RSS after the recovery, GB | 0.98, 1.01, 1.04 | 0.98, 0.99, 0.98 |
+
 ## Wrong guesses
 
 - **A stuck shard.** After North's return the age rose by one second per second. The broker's group coordinator needed 14 to
