@@ -8,21 +8,21 @@
 
 Each column is one run from a fresh checkout. *Busy* is two vCPUs of a 32-vCPU virtual machine whose other vCPUs ran benchmarks. *Idle* is a
 virtual machine with two vCPUs and nothing else; the first two idle runs were simultaneous, on two such machines. They lacked `chromium` and `promtool`, which
-skips two tests of about 4 s together. All have the same AMD EPYC family and Java 17. Times are in seconds.
+skips two tests of about 4 s together. The last run lacked only `chromium`; it has more tests, but its machine compiled faster. All have the same AMD EPYC family and Java 17. Times are in seconds.
 
-| Phase | Busy, `bc58c34` | Idle, `6f11306` | Idle, `6f11306` with most of `150a5d3` |
-|---|---|---|---|
-| Static checks and compilation, until the worker's tests start | 120 | 82 | 71 |
-| The worker's unit tests and simulations | 174 | 128 | 125 |
-| The worker's integration tests | 89 | 83 | 84 |
-| The testbed's compilation and unit tests | 36 | 25 | 25 |
-| The shared testbed, and in the later runs the creation of archives | 237 | 160 | 186 |
-| `LostTailIT` | 143 | 95 | 88 |
-| `TestbedCommandIT` | 33 | 23 | 22 |
-| `ChaosIT` | 251 | 168 | 155 |
-| `DemoIT` | 175 | 131 | 111 |
-| The release and its tests | 102 | 84 | 67 |
-| **Total, minutes** | **22:42** | **16:23** | **15:39** |
+| Phase | Busy, `bc58c34` | Idle, `6f11306` | Idle, `6f11306` with most of `150a5d3` | Idle, `83df2a2` |
+|---|---|---|---|---|
+| Static checks and compilation, until the worker's tests start | 120 | 82 | 71 | 57 |
+| The worker's unit tests and simulations | 174 | 128 | 125 | 102 |
+| The worker's integration tests | 89 | 83 | 84 | 82 |
+| The testbed's compilation and unit tests | 36 | 25 | 25 | 20 |
+| The shared testbed, and in the last two runs the creation of archives | 237 | 160 | 186 | 180 |
+| `LostTailIT` | 143 | 95 | 88 | 111 |
+| `TestbedCommandIT` | 33 | 23 | 22 | 20 |
+| `ChaosIT` | 251 | 168 | 155 | 151 |
+| `DemoIT` | 175 | 131 | 111 | 112 |
+| The release and its tests | 102 | 84 | 67 | 61 |
+| **Total, minutes** | **22:42** | **16:23** | **15:39** | **14:59** |
 
 **Most of the excess was the measurement.** With only the three changes to unit tests below, the build already met the limit on a machine of its own. `taskset` does not
 separate two vCPUs from the others' caches, memory and host cores: a build with fewer tests used 38 minutes of CPU time there, against 25
@@ -73,7 +73,7 @@ North's first import. The test's limit, load and seed were not changed.
 | Busy | `bc58c34` | One pass; **16.3 s** 50 minutes later |
 | Busy | With the archives | **12.2 s**; **16.7 s** under a profiler |
 | Busy | Also with fewer polls and larger young generations | **11.1 s**; **14.2 s** |
-| Idle | Without and with the archives | Both passed; 7.2 s in one more run with them |
+| Idle | Without and with the archives | All three builds passed; 7.2 s in one more demo with the archives |
 
 **The test is therefore not reliable on two cores that other work slows by half.** Where the first import spends its time under saturation was not isolated.
 In one busy run of `ChaosIT`, the restarted workers of a site also received no heartbeats from each other for 14 to 18 s. TLS handshakes that time out and
