@@ -119,6 +119,27 @@ other than P5 held.
 | Steady worker CPU per record, µs | 54, 60, 57 | 57, 60, 63 |
 | Largest worker RSS after the recovery, GB | 0.98, 1.01, 1.04 | 0.98, 0.99, 0.98 |
 
+## The suite on other hosts
+
+Four of those six runs did not sustain the load, so the comparison was repeated once on another machine, with the same options and seeds.
+That host withheld 1.4 vCPUs in the baseline's first run, and at most 0.2 in the others. The last two columns are an earlier comparison on a third
+machine. All runs sustained the load and held every promise. No run of `1cd5140` or `5672bf6` logged a reloaded position shard or an incomplete transaction.
+
+| Seeds 1, 2, 3 | `5672bf6` | `baseline` | `af19da4` | `baseline` |
+|---|---|---|---|---|
+| Recovery, s | 12.7, 13.3, 11.1 | 15.9, 14.3, 15.1 | 12.3, 10.9, 11.0 | 14.2, 14.1, 13.3 |
+| Maximum checkpoint age, s | 8.2, 8.6, 6.7 | 7.5, 6.0, 6.8 | 8.2, 7.8, 7.0 | 6.2, 7.1, 6.9 |
+| Budget used | 77%, 74%, 83% | 72%, 83%, 77% | 77%, 81%, 84% | 79%, 82%, 83% |
+| North-East lag p99 in the backlog, worse flow, ms | 395, 332, 469 | 280, 185, 319 | 425, 227, 402 | 276, 251, 233 |
+| Steady lag p99 of the worst flow, ms | 132, 149, 133 | 178, 130, 139 | 152, 140, 130 | 136, 143, 122 |
+| Steady worker CPU per record, µs | 58, 58, 54 | 65, 57, 63 | 57, 52, 49 | 62, 59, 57 |
+| Steady broker vCPUs | 11.6, 11.9, 11.1 | 11.3, 11.2, 11.9 | 11.6, 11.0, 10.7 | 11.6, 11.4, 10.7 |
+| Largest worker RSS after the recovery, GB | 0.99, 1.05, 1.01 | 1.01, 0.98, 0.99 | 1.02, 1.04, 0.99 | 1.00, 1.00, 0.97 |
+
+The median recovery is 0.84 of the baseline's, against 0.78 for `af19da4`, and the run with 13.3 s misses the target of 13.2 s. The baseline was 7% slower on this
+machine too. The ranges of the two commits overlap and they never ran on one machine, so a small regression is neither shown nor excluded.
+In both comparisons, the median maximum age and North-East lag in the backlog are worse than the baseline's.
+
 ## Wrong guesses
 
 - **A stuck shard.** After North's return the age rose by one second per second. The broker's group coordinator needed 14 to
