@@ -187,7 +187,7 @@ Oldest checkpoint per run, default schedule. The last five runs were chosen befo
 `bench takeover` at `7a302cb` and scale 0.25, once, on the whole machine: stalls of 0.7 s (SIGKILL), 2.0 s (SIGSTOP) and 0.4 s (rolling restart).
 At scale 0.1 on the 12 vCPUs of the busy machine, at a load average above 150, they were 4.0, 7.1 and 4.5 s, and P5 failed.
 
-## Open
+## What those runs left open
 
 - **A dropped marker (seed 14).** A Kafka 3.9.1 broker with a full tmpfs threw `InternalError` for a faulted memory mapping while it wrote a fence's
   marker, and answered `UNKNOWN_SERVER_ERROR`. The coordinator's completion handler throws on that code, also in 4.4, and never retries. `InitProducerId` then
@@ -198,3 +198,37 @@ At scale 0.1 on the 12 vCPUs of the busy machine, at a load average above 150, t
 - **P5 (seeds 11 and 15).** In the second, failovers at both sites preceded a kill, an isolation and the loss of Harbor's workers. In the first, after Harbor's controller failover, its budget leader was paused twice in 9 s, during a backlog and a storm at East. Neither run had a trace. In
   others, checkpoint connections took up to 2.3 s after a loss of leases, because every worker's handshakes share reserves of 21 to 42 kB/s. Candidates: TLS
   session resumption, keeping a connection that already reaches a restarted worker, and keeping received checkpoints across a reload.
+
+## Fourth set of changes
+
+[Claims](incomplete-transactions.md) and an [alternate transactional ID](position-transactional-ids.md) answer the first two points. For the third, traces showed that
+a high age is always a chain: each fault arrives just before the last takeover has committed its first translations. Besides the detection of the failure, a takeover spent its time as follows.
+
+| Cost | Cause | Change |
+|---|---|---|
+| 1 to 2 s without a lease | Post-quantum key shares in every handshake | [X25519 for the control lane](tls-provider.md#key-exchange-of-control-connections) |
+| 0.6 s, once or twice | The first transaction after a load held only a few positions. The snapshot, and then the positions with slower lookups, each waited for the transaction interval. | No interval for 2 s after a subscription |
+| 0.15 to 0.2 s, by calculation | The new assignment, the end of the load and the subscription each waited for a tick | They request one |
+
+Not built: subscribing while the shard loads (about 0.3 s, but the load decides whether the site needs its own checkpoints back), and keeping received checkpoints across a reload (most reloads follow a change of owner).
+
+These runs had 18 vCPUs of a busy machine, temporary log lines and different seeds, so they show a direction and not each change's gain.
+
+| Seed | Code | Load | Faults | Oldest checkpoint of a round: median, maximum |
+|---|---|---|---|---|
+| 21 | `bc58c34` | Light | 118, stopped | 4.7, 8.1 s |
+| 22 | With X25519, at three or more times the load average | Light | 80, stopped | 5.1, 7.7 s |
+| 23 | And without the interval | Light | 243, stopped | 4.2, 7.3 s |
+| 24 | And the alternate ID; only broker pauses, full disks and worker faults | Light | 200, passed | 4.6, 9.9 s |
+| 25 | The same | Default, saturated | 45 and part of a round, stopped | 8.5, **10.7 s** |
+| 26 | And the requested ticks | Light | 60, passed | 5.0, 5.8 s |
+| 27 | The same; a quarter of the faults kill all workers | Default; another testbed used the same cores for the last three of four rounds | 48 | 26, **41 s**; writes of 13.7 s |
+
+The 9.9 s of seed 24 were four faults of one shard's owners within 7.5 s: all workers of the source, all of the target, an isolation and a pause. No takeover is fast enough for every such chain.
+
+The [final runs](../docs/guarantees.md#results-under-random-faults) repeated seeds 11 to 15 and added 16. Seeds 17 and 18 were dropped for lack of time before any result was known. Their testbed also has
+[larger heaps and shared archives](build-time.md), which shorten restarts. Workers logged 62 swaps of a position shard's transactional ID, 14 reloads for an unexpected offset of the state topic, and 7 incomplete
+transactions of a sink, and no incident.
+
+Seed 11 ended when North's stock producer got `InvalidTxnStateException`, 2.5 s after a paused Kafka 4.4.0 broker had resumed. No broker logged the error, and no worker uses that transactional ID. A request that
+the resumed broker handled late is a guess. The run was not repeated, and it ended in the round that had exceeded P5 before.
