@@ -218,11 +218,11 @@ These runs had 18 vCPUs of a busy machine, temporary log lines and different see
 |---|---|---|---|---|
 | 21 | `bc58c34` | Light | 118, stopped | 4.7, 8.1 s |
 | 22 | With X25519, at three or more times the load average | Light | 80, stopped | 5.1, 7.7 s |
-| 23 | And without the interval | Light | 243, stopped | 4.2, 7.3 s |
+| 23 | And without the interval | Light | 253, stopped | 4.2, 7.3 s |
 | 24 | And the alternate ID; only broker pauses, full disks and worker faults | Light | 200, passed | 4.6, 9.9 s |
-| 25 | The same | Default, saturated | 45 and part of a round, stopped | 8.5, **10.7 s** |
+| 25 | The same | Default, saturated | 45 and part of a round, stopped | 7.3, **10.7 s** |
 | 26 | And the requested ticks | Light | 60, passed | 5.0, 5.8 s |
-| 27 | The same; a quarter of the faults kill all workers | Default; another testbed used the same cores for the last three of four rounds | 48 | 26, **41 s**; writes of 13.7 s |
+| 27 | The same; a quarter of the faults kill all workers | Default; another testbed used the same cores from the second of four rounds on | 48 | 26, **41 s**; writes of 13.7 s |
 
 The 9.9 s of seed 24 were four faults of one shard's owners within 7.5 s: all workers of the source, all of the target, an isolation and a pause. No takeover is fast enough for every such chain.
 
