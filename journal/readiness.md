@@ -23,6 +23,8 @@ Only the last was built.
   cold broker sets it. The rule is 30 s without progress of any lagging partition. A stalled majority is never left out, because the site is then unusable.
 - A partition that joined current ones first had 3 s of grace, so that a handover did not change the answer. The independent check paused the owner of a blocked copy, and got a 200
   for those 3 s in three of three takeovers. The answer is now 503 while a lag is unknown, but without the wait for clamped positions afterwards.
+- The repeated check still got a 200 for one poll in four of six evictions: the list of workers was current, but each sink's status was up to 0.5 s old, so nobody reported the
+  evicted worker's copies. A status from before the current assignment no longer counts as ready.
 - A dark site used to keep `/ready` at 503 unless the caller named it. It is now left out after the same 30 s. A cut link looks the same, so a site that returns
   without its link becomes ready with old positions. That has the consequences of an unplanned move; never becoming ready would keep the last running site idle.
 

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,8 @@ final class SinkTask {
     private final AppendScheduler appendScheduler;
     private final List<Cancellable> subscriptions;
     private volatile List<FlowStatus> status = List.of();
+    private volatile @Nullable SiteAssignment statusAssignment;
+    private @Nullable SiteAssignment reconciledAssignment;
     private @Nullable Long takeoverStartNanos;
 
     SinkTask(
@@ -65,9 +68,13 @@ final class SinkTask {
                 scheduler.scheduleRepeatedly(MAINTENANCE_INTERVAL, this::runMaintenance));
     }
 
-    /** Returns the flows as of the last maintenance. Thread-safe. */
+    /** Returns the flows as of the last maintenance. After a later rebalance, their catch-up counts as just changed. Thread-safe. */
     List<FlowStatus> getStatus() {
-        return status;
+        return Objects.equals(
+                        statusAssignment,
+                        context.membership().getAssignments().get().get(site))
+                ? status
+                : status.stream().map(FlowStatus::withChangedCatchUp).toList();
     }
 
     void close() {
@@ -81,6 +88,7 @@ final class SinkTask {
         if (assignment == null || !topics.loaded()) {
             return;
         }
+        reconciledAssignment = assignment;
         assignment.sinkOwners().keySet().forEach(this::getCounters);
         initialPartitionCounts.keySet().retainAll(topics.remoteTopics().keySet());
         Map<ShardId, Map<TopicPartition, CopySettings>> ownedPartitions = new LinkedHashMap<>();
@@ -155,6 +163,7 @@ final class SinkTask {
                 .filter(config.get().sites()::containsKey)
                 .map(origin -> summarizeFlow(origin, nowNanos))
                 .toList();
+        statusAssignment = reconciledAssignment;
     }
 
     private void logCompletedTakeover(long nowNanos) {

@@ -22,4 +22,19 @@ public record FlowStatus(
         long backlogRecords,
         long lagMs,
         long retentionMarginMs,
-        CatchUpStatus catchUp) {}
+        CatchUpStatus catchUp) {
+    /** Returns this status with a {@link CatchUpStatus#unchangedMs} of 0, which keeps the site from being ready. */
+    public FlowStatus withChangedCatchUp() {
+        return new FlowStatus(
+                origin,
+                partitionCount,
+                activePartitionCount,
+                blockedPartitionCount,
+                copiedRecords,
+                copiedBytes,
+                backlogRecords,
+                lagMs,
+                retentionMarginMs,
+                new CatchUpStatus(catchUp.laggingPartitionCount(), 0, catchUp.joiningPartitionCount()));
+    }
+}

@@ -36,6 +36,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SinkTaskTest extends SinkScenario {
     @Test
+    void statusFromBeforeARebalanceDoesNotCountAsUnchanged() {
+        SinkFixture.Worker worker = fixture.startOwner();
+        copyRecords(2);
+        fixture.advanceMillis(5_000);
+        assertThat(worker.task().getStatus().get(0).catchUp().unchangedMs()).isPositive();
+
+        fixture.startOwner();
+        worker.membership().refreshView();
+
+        assertThat(worker.task().getStatus().get(0).catchUp().unchangedMs()).isZero();
+    }
+
+    @Test
     void subscribingDoesNotCountAsCatchingUp() {
         origin.setHeartbeatsSuspended(true);
         SinkTask task = fixture.startOwner().task();
