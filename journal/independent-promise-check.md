@@ -322,3 +322,37 @@ No run raised `duplicate_records`, `possible_duplicates` or `origin_unverified`,
 
 Not covered: scale, packet loss, power loss, unclean elections, restores, offsets in compaction gaps, conflicts, position expiry,
 Streams groups, and permanently incomplete transactions with three replicas. The link was above 85% of its budget for at most 11 s per run.
+
+### Results at 4ec9ebc
+
+G, H and I once more. H ends with J's first cut and failback. The readers now have a request timeout of 3 s and the
+non-transactional producers one of 5 s. Later commits are not covered.
+
+| | G | H | I |
+|---|---|---|---|
+| Median use of 18 vCPUs | 73% | 43% | 68% |
+| Saved records | 79,805 | 80,508 | 47,261 |
+| Fetched offsets | 118,476 | 85,083 | 54,779 |
+| Rewinds | 6,112 | 7,874 | 5,399 |
+| Transactions seen incomplete for over 5 s; claim IDs | 48; 146 | 20; 36 | 1; 17 |
+| Lost, duplicated, reordered, altered or skipped | 0 | 0 | 0 |
+| Repeats in planned moves | 0 | 0 | |
+| Slowest acknowledgement without a broker fault | 1.1 s | 1.9 s | 3.4 s |
+| Maximum checkpoint age without a broker fault | 7.8 s | 7.1 s | 7.1 s |
+| The same with one | 27.9 s | 23.7 s | 16.6 s |
+| Copy lag with incomplete transactions, current timestamps | 6.8 s | 8.3 s | |
+| Peak second over budget | 0.906 | 0.933 | 0.865 |
+
+P1 to P7 held within the assumptions of guarantees.md. The promise about `/ready` did not. The failback in I repeated 229 records, none
+processed more than 2.6 s before.
+
+| Finding | State at 4ec9ebc |
+|---|---|
+| An older commit after a source's reload | Did not recur. Before the change it appeared in one of the five runs, so that is weak evidence. |
+| `/ready` is 200 after an eviction although a copy is behind | **Narrowed, not fixed.** One poll got a 200 in four of six evictions in H, between "does not answer" and "lag is not known yet". In three, a copy was 16 to 29 s behind. |
+| A healthy origin raised `origin_unverified` | New: four times in H, at takeovers of two idle copies with 30 s of retention. No record was missing. |
+| Partitions counted at both owners | Remains |
+| `status` has only a partition's last deleted range | Not tested again |
+
+With the shorter timeout, I had no 200 with missing records. At Harbor's restart 79 positions were again older for one poll, 14 of them the
+application's own commits. After H's cut, 12 positions at the third site fell to Harbor's last, lower commits, as positions.md specifies for concurrent generations.
