@@ -356,3 +356,14 @@ processed more than 2.6 s before.
 
 With the shorter timeout, I had no 200 with missing records. At Harbor's restart 79 positions were again older for one poll, 14 of them the
 application's own commits. After H's cut, 12 positions at the third site fell to Harbor's last, lower commits, as positions.md specifies for concurrent generations.
+
+### Run H at a7fb95a
+
+After a009f58, only H was repeated, in its first form, on 12 vCPUs at 57%. Of 54,353 saved records none was lost, duplicated, reordered, altered or
+skipped, with 61,244 fetched offsets and 5,428 rewinds. The peak second was 0.924 of the budget.
+
+- **`/ready` held.** It gave no 200 with a copy behind, through eight pauses. At a 200 the oldest missing record was 6.0 s old.
+- **P5 did not hold for three of 21 groups: 106 s.** The two faults left both transactional IDs of one Harbor shard incomplete, a limit that positions.md states.
+  That shard neither translated nor exported until the broker restarted. `status` reported it and `failover` exited with 1,
+  though with the inexact reason "no running worker". Afterwards 8 positions of a group that had moved twice meanwhile fell to its lower, earlier commits.
+- The cut that preceded `origin_unverified` was not repeated, so that finding remains open.
