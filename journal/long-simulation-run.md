@@ -29,6 +29,8 @@ them, connection attempts changed, which all but the sink's and the translation'
 | Positions | Seed 46548 failed; it passes with the test of `4891cce` | Not finished |
 | Translation | Passed | Not run; its classes are unchanged |
 
+At `a009f58`, the sink and position simulations, which now also drop markers, passed 30,000 seeds each. An attempt at 100,000 was stopped after 10 minutes without a result.
+
 A simulation used to stop at its first failing seed, which hid four more in translation, and violations of the budget
 ([budget-leases.md](budget-leases.md)). It now reports up to 20.
 
