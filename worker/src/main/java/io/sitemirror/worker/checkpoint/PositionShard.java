@@ -7,7 +7,6 @@ import io.sitemirror.worker.checkpoint.session.ShardContext;
 import io.sitemirror.worker.checkpoint.session.ShardId;
 import io.sitemirror.worker.checkpoint.session.ShardSession;
 import io.sitemirror.worker.checkpoint.session.TransactionalIdPair;
-import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
@@ -281,10 +280,8 @@ final class PositionShard {
     }
 
     private boolean isFromOtherSession(LogBatch batch) {
-        ProducerIdentity producer = session.getProducer();
-        return batch.producerId() == producer.producerId()
-                ? batch.producerEpoch() > producer.epoch()
-                : loaded && !batch.isMarker() && session.getTransactionalIds().isStandbyProducer(batch.producerId());
+        return batch.fencesProducer(session.getProducer())
+                || (loaded && !batch.isMarker() && session.getTransactionalIds().isStandbyProducer(batch.producerId()));
     }
 
     private void finishLoading(int leaderEpoch) {

@@ -39,7 +39,7 @@ abstract class LogScan implements LogListener, Cancellable {
     @Override
     public final void onChunk(LogChunk chunk) {
         for (LogBatch batch : chunk.batches()) {
-            if (batch.producerId() == primary.producerId() && batch.producerEpoch() > primary.epoch()) {
+            if (batch.fencesProducer(primary)) {
                 abort("was fenced by producer epoch " + batch.producerEpoch());
             } else {
                 if (batch.isMarker()) {

@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
@@ -80,10 +81,7 @@ public final class ShardSession {
     }
 
     public boolean isOwnMarker(LogBatch batch) {
-        return epochUnused
-                && batch.isMarker()
-                && batch.producerId() == getProducer().producerId()
-                && batch.producerEpoch() == getProducer().epoch();
+        return epochUnused && batch.isMarker() && batch.isWrittenBy(getProducer());
     }
 
     public void beginTransaction(Runnable onSuccess) {
@@ -249,10 +247,11 @@ public final class ShardSession {
         List<Integer> usedEpochs = new ArrayList<>();
         for (TopicPartition partition : partitions) {
             reads.add(context.logs()
-                    .findProducerEpochs(
+                    .findProducerStates(
                             partition,
-                            guardCallback(epochs -> {
-                                usedEpochs.add(epochs.getOrDefault(getProducer().producerId(), -1));
+                            guardCallback(states -> {
+                                ProducerState state = states.get(getProducer().producerId());
+                                usedEpochs.add(state == null ? -1 : (int) state.epoch());
                                 if (usedEpochs.size() == partitions.size()) {
                                     (Collections.max(usedEpochs) < getProducer().epoch() ? onUnused : onUsed).run();
                                 }

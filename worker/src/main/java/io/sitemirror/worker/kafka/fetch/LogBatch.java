@@ -48,6 +48,11 @@ public record LogBatch(
         return producerId == producer.producerId() && producerEpoch == producer.epoch();
     }
 
+    /** Returns whether this batch has the producer ID of {@code producer} and a later epoch. */
+    public boolean fencesProducer(ProducerIdentity producer) {
+        return producerId == producer.producerId() && producerEpoch > producer.epoch();
+    }
+
     /** Returns this batch without the first of its records, which must be decodable. */
     public LogBatch skipFirstRecord() {
         return new LogBatch(

@@ -3,7 +3,6 @@ package io.sitemirror.worker.kafka.fetch;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
@@ -50,17 +49,6 @@ public interface LogReader {
     /** Looks up the partition's producer states by producer ID, as of the leader's log end (DescribeProducers). */
     Cancellable findProducerStates(
             TopicPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError);
-
-    /** Looks up only the epochs of {@link #findProducerStates}. */
-    default Cancellable findProducerEpochs(
-            TopicPartition partition, Consumer<Map<Long, Integer>> onResult, Consumer<KafkaException> onError) {
-        return findProducerStates(
-                partition,
-                states ->
-                        onResult.accept(states.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry ->
-                                (int) entry.getValue().epoch()))),
-                onError);
-    }
 
     /**
      * Looks up where {@code leaderEpoch} ends (OffsetsForLeaderEpoch).
