@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.testbed.testing.InjectsFaults;
-import io.sitemirror.worker.checkpoint.session.ShardId;
+import io.sitemirror.worker.position.session.ShardId;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

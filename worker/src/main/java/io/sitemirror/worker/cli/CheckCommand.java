@@ -1,9 +1,9 @@
 package io.sitemirror.worker.cli;
 
-import io.sitemirror.worker.checkpoint.query.FailoverReport;
 import io.sitemirror.worker.config.ConfigReader;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.NamePattern;
+import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.preflight.ClusterCheck;
 import io.sitemirror.worker.preflight.Findings;
 import io.sitemirror.worker.status.SiteStatus;

@@ -1,8 +1,8 @@
 package io.sitemirror.worker.cli;
 
-import io.sitemirror.worker.checkpoint.query.FailoverReport;
-import io.sitemirror.worker.checkpoint.query.PositionsClient;
 import io.sitemirror.worker.config.NamePattern;
+import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
 import java.nio.file.Path;

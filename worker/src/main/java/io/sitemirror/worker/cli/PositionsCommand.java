@@ -1,6 +1,6 @@
 package io.sitemirror.worker.cli;
 
-import io.sitemirror.worker.checkpoint.query.PositionReport;
+import io.sitemirror.worker.position.query.PositionReport;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
 import java.util.List;

@@ -1,8 +1,6 @@
 package io.sitemirror.worker.cli;
 
 import io.sitemirror.worker.budget.LinkBudgets;
-import io.sitemirror.worker.checkpoint.CheckpointService;
-import io.sitemirror.worker.checkpoint.query.PositionsClient;
 import io.sitemirror.worker.config.ConfigReloader;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.GroupMembership;
@@ -16,6 +14,8 @@ import io.sitemirror.worker.link.striping.StripedTransport;
 import io.sitemirror.worker.migration.CompatibilityTopics;
 import io.sitemirror.worker.migration.MirrorMakerAdopter;
 import io.sitemirror.worker.offsetsync.service.OffsetSyncs;
+import io.sitemirror.worker.position.CheckpointService;
+import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.sink.Sink;

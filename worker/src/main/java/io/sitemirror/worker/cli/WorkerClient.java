@@ -1,11 +1,11 @@
 package io.sitemirror.worker.cli;
 
-import io.sitemirror.worker.checkpoint.query.PositionsClient;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.InvalidConfigException;
 import io.sitemirror.worker.http.StatusService;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.link.netty.NettyTransport;
+import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.status.SiteStatus;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,2 +1,0 @@
-/** The encoding of checkpoints on a link. An encoder or decoder belongs to one connection and its thread. */
-package io.sitemirror.worker.checkpoint.wire;

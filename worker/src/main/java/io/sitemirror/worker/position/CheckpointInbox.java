@@ -1,0 +1,108 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.worker.position.model.Checkpoint;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Merges received checkpoints, and holds the latest of each position and site while it cannot be merged.
+ *
+ * <p>A new generation is merged only after the tail has read a marker that was requested after its arrival. A commit
+ * that is read late thus never supersedes a generation that arrived after it was made. An advance within a known
+ * generation does not affect the order of commits and needs no marker. Nor does a first checkpoint of a group that has
+ * never run at this site: a consumer that finds no position skips records.
+ */
+final class CheckpointInbox {
+    private record Key(PositionState position, String site) {}
+
+    private record Relayed(PositionState position, Checkpoint checkpoint) {}
+
+    private final Set<Relayed> relayedAwaitingMarker = new LinkedHashSet<>();
+    private final Set<Relayed> relayed = new LinkedHashSet<>();
+    private final ShardState state;
+    private final TranslationPlanner planner;
+    private Map<Key, Checkpoint> received = new LinkedHashMap<>();
+    private Map<Key, Checkpoint> awaitingMarker = new LinkedHashMap<>();
+    private boolean lookupStarted;
+
+    CheckpointInbox(ShardState state, TranslationPlanner planner) {
+        this.state = state;
+        this.planner = planner;
+    }
+
+    void addCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
+        PositionState position = state.getOrCreatePosition(groupName, partition);
+        if (position.unmergedCheckpointCount == 0 && (isAdvance(position, checkpoint) || isUnknown(position))) {
+            mergeCheckpoint(position, checkpoint);
+        } else if (received.put(new Key(position, checkpoint.getSite()), checkpoint) == null) {
+            position.unmergedCheckpointCount++;
+        }
+    }
+
+    /** Adds a checkpoint that another site than its source has sent. It always waits for a marker. */
+    void addRelayedCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
+        PositionState position = state.getOrCreatePosition(groupName, partition);
+        if (CheckpointRelay.isNewer(state.getScope(), position, checkpoint)) {
+            relayed.add(new Relayed(position, checkpoint));
+        }
+    }
+
+    /** Queues the new generations for the next marker, and merges the advances that arrived behind them. */
+    void queueGenerations() {
+        received.forEach((key, checkpoint) -> {
+            if (isAdvance(key.position(), checkpoint)) {
+                key.position().unmergedCheckpointCount--;
+                mergeCheckpoint(key.position(), checkpoint);
+            } else if (awaitingMarker.put(key, checkpoint) != null) {
+                key.position().unmergedCheckpointCount--;
+            }
+        });
+        received = new LinkedHashMap<>();
+        relayedAwaitingMarker.addAll(ShardState.drainQueue(relayed));
+    }
+
+    /** Returns whether a translation has begun to wait for a lookup since the last call. */
+    boolean takeLookupStarted() {
+        boolean started = lookupStarted;
+        lookupStarted = false;
+        return started;
+    }
+
+    boolean needsMarker() {
+        return !awaitingMarker.isEmpty() || !relayedAwaitingMarker.isEmpty();
+    }
+
+    /** Merges the queued generations. The caller has read a marker that it requested after {@link #queueGenerations}. */
+    void mergeGenerations() {
+        awaitingMarker.forEach((key, checkpoint) -> {
+            key.position().unmergedCheckpointCount--;
+            // The sweep may have removed the position since the checkpoint arrived.
+            mergeCheckpoint(state.getOrCreatePosition(key.position().group.name, key.position().partition), checkpoint);
+        });
+        awaitingMarker = new LinkedHashMap<>();
+        for (Relayed entry : ShardState.drainQueue(relayedAwaitingMarker)) {
+            PositionState position = state.getOrCreatePosition(entry.position().group.name, entry.position().partition);
+            CheckpointRelay.mergeRelayedCheckpoint(state, position, entry.checkpoint());
+        }
+    }
+
+    private void mergeCheckpoint(PositionState position, Checkpoint checkpoint) {
+        state.mergeCheckpoint(position, checkpoint);
+        lookupStarted |= planner.prefetchTranslation(position, checkpoint);
+    }
+
+    private static boolean isAdvance(PositionState position, Checkpoint checkpoint) {
+        Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
+        return previous != null && Objects.equals(previous.generation(), checkpoint.generation());
+    }
+
+    private static boolean isUnknown(PositionState position) {
+        return !position.hasCheckpoints()
+                && position.recordOffset == PositionState.NO_OFFSET
+                && !position.group.hasLocalClients();
+    }
+}

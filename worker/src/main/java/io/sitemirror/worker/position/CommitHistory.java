@@ -1,0 +1,101 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.proto.StoredPositionBlock;
+
+/**
+ * What the application's commits of one position at this site reveal about its consumer. One that uses {@code
+ * assign()} is visible by nothing else. Times are this site's wall clock; they never order commits.
+ */
+final class CommitHistory {
+    /** Exceeds the default auto-commit interval of 5 s, and leaves time to translate within 10 s after a move. */
+    private static final long ACTIVITY_TIMEOUT_MS = 7_000;
+
+    private static final long MIN_SLOW_INTERVAL_MS = 6_000;
+    private static final long MAX_SLOW_INTERVAL_MS = 3_600_000;
+    private static final long MIN_INTERVAL_TOLERANCE_MS = 1_000;
+    private static final long INTERVAL_TOLERANCE_DIVISOR = 10;
+
+    private long offset = PositionState.NO_OFFSET;
+    private long timeMs;
+
+    /** The time between the last two commits if it is a slow interval, otherwise 0. */
+    private int slowIntervalMs;
+
+    /** Whether the interval before that was the same, within the tolerance. */
+    private boolean periodic;
+
+    /** How many of other sites' generations the consumer has disregarded since it may last have moved. */
+    private int overrideCount;
+
+    /** Returns the application's last committed offset, which a translation may have replaced since. */
+    long getOffset() {
+        return offset;
+    }
+
+    long getTimeMs() {
+        return timeMs;
+    }
+
+    boolean hasSlowInterval() {
+        return slowIntervalMs > 0;
+    }
+
+    boolean hasRecentCommit(long nowMs) {
+        return Math.abs(nowMs - timeMs) < ACTIVITY_TIMEOUT_MS;
+    }
+
+    /** Returns whether the consumer commits at a slow, regular interval and has not missed a commit. */
+    boolean isPeriodicCommitExpected(long nowMs) {
+        return periodic
+                && Math.abs(nowMs - timeMs) < slowIntervalMs + Math.min(2 * getToleranceMs(), ACTIVITY_TIMEOUT_MS);
+    }
+
+    /** Records a commit. The interval of a group that {@code hasMembers} is not needed, and is not measured. */
+    void recordCommit(long newOffset, long newTimeMs, boolean hasMembers) {
+        long intervalMs = newTimeMs - timeMs;
+        boolean slow = !hasMembers && intervalMs >= MIN_SLOW_INTERVAL_MS && intervalMs <= MAX_SLOW_INTERVAL_MS;
+        periodic = slow && hasSlowInterval() && Math.abs(intervalMs - slowIntervalMs) <= getToleranceMs();
+        slowIntervalMs = slow ? (int) intervalMs : 0;
+        offset = newOffset;
+        timeMs = newTimeMs;
+    }
+
+    /** Records that the consumer disregarded another site's generation, and returns whether that proves a conflict. */
+    boolean recordOverride() {
+        overrideCount = Math.min(overrideCount + 1, Generation.CONFLICT_OVERRIDE_COUNT);
+        return overrideCount == Generation.CONFLICT_OVERRIDE_COUNT;
+    }
+
+    void clearOverrides() {
+        overrideCount = 0;
+    }
+
+    /** Records that the next commit may be that of another consumer. */
+    void recordDeparture() {
+        timeMs = 0;
+        slowIntervalMs = 0;
+        periodic = false;
+        clearOverrides();
+    }
+
+    void writeTo(StoredPositionBlock.Position.Builder stored) {
+        stored.setCommitTimeMs(timeMs)
+                .setSlowIntervalMs(slowIntervalMs)
+                .setPeriodic(periodic)
+                .setOverrideCount(overrideCount)
+                .setApplicationOffsetDelta(offset - stored.getCommittedOffset());
+    }
+
+    void readFrom(StoredPositionBlock.Position stored) {
+        timeMs = stored.getCommitTimeMs();
+        slowIntervalMs = stored.getSlowIntervalMs();
+        periodic = stored.getPeriodic();
+        overrideCount = stored.getOverrideCount();
+        offset = stored.getCommittedOffset() + stored.getApplicationOffsetDelta();
+    }
+
+    private long getToleranceMs() {
+        return Math.max(MIN_INTERVAL_TOLERANCE_MS, slowIntervalMs / INTERVAL_TOLERANCE_DIVISOR);
+    }
+}

@@ -1,0 +1,71 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/** Visits all groups of a shard, a few at a time, to refresh translations before they expire and to forget dead positions. */
+final class ExpirySweep {
+    /** How long retired checkpoints are kept, so that a site that is dark meanwhile learns that its own is obsolete. */
+    static final Duration RETIRED_RETENTION = Duration.ofDays(7);
+
+    private static final int GROUPS_PER_STEP = 4;
+
+    private final Queue<GroupState> remainingGroups = new ArrayDeque<>();
+    private final ShardState state;
+    private final Scheduler clock;
+    private long startTimeMs;
+
+    /** Creates a sweep whose last pass started at {@code startTimeMs}. */
+    ExpirySweep(ShardState state, Scheduler clock, long startTimeMs) {
+        this.state = state;
+        this.clock = clock;
+        this.startTimeMs = startTimeMs;
+    }
+
+    long getStartTimeMs() {
+        return startTimeMs;
+    }
+
+    /** Continues the current pass, or starts one if the last is older than {@code interval}. */
+    void runStep(Duration interval) {
+        long nowMs = clock.getCurrentTimeMillis();
+        if (remainingGroups.isEmpty() && Math.abs(nowMs - startTimeMs) >= interval.toMillis()) {
+            startTimeMs = nowMs;
+            remainingGroups.addAll(state.groups.values());
+        }
+        for (int count = 0; count < GROUPS_PER_STEP && !remainingGroups.isEmpty(); count++) {
+            GroupState group = remainingGroups.remove();
+            boolean hasCommit = group.hasCommit();
+            List.copyOf(group.positions.values()).forEach(position -> visitPosition(position, hasCommit, nowMs));
+            if (group.positions.isEmpty() && group.subscriptions.isEmpty()) {
+                state.groups.remove(group.name);
+            }
+        }
+    }
+
+    private void visitPosition(PositionState position, boolean groupHasCommit, long nowMs) {
+        if (!groupHasCommit) {
+            // A seed has no committed offset whose expiry would retire it.
+            state.retireLocalCheckpoint(position);
+        }
+        boolean retired = position.openCommitCount == 0
+                && position.getGenerations().stream()
+                        .allMatch(generation -> generation.kind() == Generation.Kind.RETIRED);
+        if (retired != (position.retirementTimeMs != 0)) {
+            position.retirementTimeMs = retired ? nowMs : 0;
+            state.requestStore(position);
+        }
+        if (retired
+                && (!position.hasCheckpoints() || nowMs - position.retirementTimeMs >= RETIRED_RETENTION.toMillis())) {
+            state.removePosition(position);
+        } else if (position.imported && !position.source.equals(state.getScope().site())) {
+            // The expiry of this site's own, regained checkpoint is what retires it.
+            position.refreshDue = true;
+            state.requestEvaluation(position);
+        }
+    }
+}

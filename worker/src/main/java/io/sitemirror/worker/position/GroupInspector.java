@@ -1,0 +1,165 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.group.Subscription;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.proto.GroupSummary;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import org.apache.kafka.common.TopicPartition;
+
+/** Describes the groups of one running shard for the {@code positions} and {@code failover} commands. */
+final class GroupInspector {
+    private final PositionShard shard;
+    private final MirrorScope scope;
+    private final OffsetTranslator offsets;
+    private final long nowNanos;
+
+    GroupInspector(PositionShard shard, OffsetTranslator offsets, long nowNanos) {
+        this.shard = shard;
+        this.offsets = offsets;
+        this.nowNanos = nowNanos;
+        scope = shard.state.getScope();
+    }
+
+    /** Describes {@code group} to the site {@code target}, which may move it there. */
+    GroupSummary describeSource(GroupState group, String target, Set<String> sites) {
+        GroupSummary.Builder summary = describeActivity(group);
+        Set<String> topics = new TreeSet<>(group.getSubscribedTopics());
+        if (topics.isEmpty()) {
+            group.positions.values().stream()
+                    .filter(position -> position.source.equals(scope.site()))
+                    .forEach(position -> topics.add(position.partition.topic()));
+        }
+        for (String topic : topics) {
+            OriginPartition origin = scope.findExportedOrigin(new TopicPartition(topic, 0), target);
+            if (origin == null) {
+                continue;
+            }
+            String targetName = origin.toLocalPartition(target).topic();
+            if (topics.contains(targetName)) {
+                continue;
+            }
+            List<Pattern> patterns = getPatterns(group);
+            if (patterns.stream()
+                    .anyMatch(pattern -> pattern.matcher(targetName).matches())) {
+                continue;
+            }
+            // A classic consumer reveals only what its pattern matches here, which must be all copies of the topic.
+            boolean omitsCopy = !group.getSubscribedTopics().isEmpty()
+                    && sites.stream()
+                            .map(site -> new OriginPartition(site, origin.topic(), 0)
+                                    .toLocalPartition(scope.site())
+                                    .topic())
+                            .anyMatch(name -> scope.topics().containsKey(name) && !topics.contains(name));
+            if (omitsCopy || !patterns.isEmpty()) {
+                summary.addMissedTopics(targetName);
+            } else {
+                summary.addUnverifiedTopics(targetName);
+            }
+        }
+        return summary.build();
+    }
+
+    /** Describes {@code group} to a command at this site. */
+    GroupSummary describeTarget(GroupState group, Set<String> sites, boolean listPositions) {
+        GroupSummary.Builder summary = describeActivity(group);
+        for (String site : sites) {
+            Long translatedNanos = shard.getTranslatedNanos(site);
+            if (translatedNanos != null) {
+                summary.putAgeMs(site, TimeUnit.NANOSECONDS.toMillis(nowNanos - translatedNanos));
+            }
+        }
+        Set<String> sources = new TreeSet<>();
+        Set<String> conflictSites = new TreeSet<>();
+        Set<String> missingTopics = new TreeSet<>();
+        for (PositionState position : group.positions.values()) {
+            GroupSummary.Position described = describePosition(position);
+            summary.putPositionCounts(
+                    described.getState(), summary.getPositionCountsOrDefault(described.getState(), 0) + 1);
+            summary.setMissingRecordCount(summary.getMissingRecordCount() + described.getMissingRecordCount());
+            sources.add(position.source);
+            conflictSites.addAll(position.conflictSites);
+            if (position.translationState == TranslationState.NO_PARTITION) {
+                missingTopics.add(position.partition.topic());
+            }
+            if (isTranslationWithheld(position)) {
+                summary.setWithheldPositionCount(summary.getWithheldPositionCount() + 1);
+            }
+            if (listPositions) {
+                summary.addPositions(described);
+            }
+        }
+        sources.removeAll(Set.of("", scope.site()));
+        return summary.addAllSources(sources)
+                .addAllConflictSites(conflictSites)
+                .addAllMissingTopics(missingTopics)
+                .build();
+    }
+
+    private boolean isTranslationWithheld(PositionState position) {
+        Checkpoint checkpoint = position.findCheckpoint(position.source);
+        if (position.translationState != TranslationState.ACTIVE
+                || checkpoint == null
+                || checkpoint.generation().kind() != Generation.Kind.COMMIT) {
+            return false;
+        }
+        LocalPosition translation = offsets.toLocal(position.partition, checkpoint.position());
+        return translation == null || translation.offset() != position.committedOffset;
+    }
+
+    private GroupSummary.Builder describeActivity(GroupState group) {
+        boolean unexported = group.positions.values().stream()
+                .anyMatch(
+                        position -> position.unconvertedCommit != null && scope.includesPartition(position.partition));
+        return GroupSummary.newBuilder()
+                .setSite(scope.site())
+                .setGroup(group.name)
+                .setShareGroup(group.isShareGroup())
+                .setActive(group.positions.values().stream().anyMatch(shard.activity::isActive))
+                .setUnchangedMs(unexported ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - group.exportNanos));
+    }
+
+    private GroupSummary.Position describePosition(PositionState position) {
+        Checkpoint checkpoint = position.findCheckpoint(position.source);
+        long originOffset = checkpoint == null
+                ? PositionState.NO_OFFSET
+                : checkpoint.position().offset();
+        OriginPosition copyEnd = position.translationState == TranslationState.CLAMPED && position.committedOffset >= 0
+                ? offsets.toOrigin(position.partition, position.committedOffset, OriginPosition.UNKNOWN_EPOCH)
+                : null;
+        return GroupSummary.Position.newBuilder()
+                .setTopic(position.partition.topic())
+                .setPartition(position.partition.partition())
+                .setSource(position.source)
+                .setOriginOffset(originOffset)
+                .setCommittedOffset(position.committedOffset)
+                .setState(position.translationState.name())
+                .addAllConflictSites(position.conflictSites)
+                .setMissingRecordCount(copyEnd == null ? 0 : Math.max(0, originOffset - copyEnd.offset()))
+                .build();
+    }
+
+    private static List<Pattern> getPatterns(GroupState group) {
+        try {
+            return group.subscriptions.values().stream()
+                    .map(Subscription::pattern)
+                    .filter(pattern -> !pattern.isEmpty())
+                    .distinct()
+                    .map(Pattern::compile)
+                    .toList();
+        } catch (PatternSyntaxException e) {
+            // Brokers use RE2, which accepts a few expressions that Java does not.
+            return List.of();
+        }
+    }
+}

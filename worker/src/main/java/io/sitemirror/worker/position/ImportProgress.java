@@ -1,0 +1,73 @@
+package io.sitemirror.worker.position;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks checkpoint age without comparing the clocks of two sites. Each map holds, by source site, the local monotonic
+ * time before which all of that site's commits have reached one stage of a shard.
+ */
+final class ImportProgress {
+    private Map<String, Long> received = Map.of();
+    private Map<String, Long> awaitingMarker = Map.of();
+    private Map<String, Long> merged = Map.of();
+    private Map<String, Long> queued = Map.of();
+    private Map<String, Long> planned = Map.of();
+    private Map<String, Long> translated = Map.of();
+
+    /** The evaluation count at which everything in {@link #queued} is planned. */
+    private long queueEndCount;
+
+    void setReceived(Map<String, Long> nanosBySource) {
+        received = nanosBySource;
+    }
+
+    /** Returns the age of the oldest complete import from {@code sourceCount} sites, or the maximum if one has none. */
+    long getMaxSilenceMs(int sourceCount, long nowNanos) {
+        return received.isEmpty() || received.size() < sourceCount
+                ? Long.MAX_VALUE
+                : TimeUnit.NANOSECONDS.toMillis(nowNanos - Collections.min(received.values()));
+    }
+
+    /** Records that the received checkpoints were merged or, unless {@code allMerged}, wait for the next marker. */
+    void mergeReceived(boolean allMerged) {
+        awaitingMarker = received;
+        if (allMerged) {
+            merged = received;
+        }
+    }
+
+    /**
+     * Records the start of a transaction.
+     *
+     * @param evaluationCount the number of positions that have ever left the translation queue
+     * @param queuedCount the number that remain in it
+     */
+    void beginTransaction(long evaluationCount, int queuedCount) {
+        planned = translated;
+        if (queuedCount == 0 || evaluationCount >= queueEndCount) {
+            planned = queuedCount == 0 ? merged : queued;
+            queued = merged;
+            queueEndCount = evaluationCount + queuedCount;
+        }
+    }
+
+    void finishTransaction(boolean committed) {
+        merged = awaitingMarker;
+        if (committed) {
+            translated = planned;
+        } else {
+            // The positions that were not committed are at the end of the queue again.
+            queued = translated;
+            queueEndCount = 0;
+        }
+    }
+
+    /** Returns null until the whole state of {@code source} has been translated once. */
+    @Nullable
+    Long getTranslatedNanos(String source) {
+        return translated.get(source);
+    }
+}

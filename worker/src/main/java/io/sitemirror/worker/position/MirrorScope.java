@@ -1,0 +1,127 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.GroupOwner;
+import io.sitemirror.worker.config.GroupsConfig;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.TopicNames;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups and topics whose positions one site mirrors.
+ *
+ * @param topics origin topics and copies, by local name
+ * @param unadoptedCopies the copies that another replicator may still write
+ */
+record MirrorScope(
+        String site,
+        Set<String> configuredSites,
+        GroupsConfig groups,
+        Map<String, Topic> topics,
+        Set<String> unadoptedCopies) {
+    /** A local topic. Positions in it are sent only to the sites in {@code targets}. */
+    record Topic(
+            String originSite,
+            String originName,
+            Uuid originId,
+            Uuid localId,
+            int partitionCount,
+            Set<String> targets) {}
+
+    static MirrorScope of(String site, MirrorConfig config, TopicCatalog catalog) {
+        Map<String, Topic> topics = new HashMap<>();
+        catalog.exportedTopics()
+                .forEach((name, topic) -> topics.put(
+                        name,
+                        new Topic(
+                                site,
+                                name,
+                                topic.topicId(),
+                                topic.topicId(),
+                                topic.partitionCount(),
+                                findTargets(config, site, name))));
+        catalog.remoteTopics()
+                .forEach((name, topic) -> topics.put(
+                        name,
+                        new Topic(
+                                topic.origin().site(),
+                                topic.origin().name(),
+                                topic.origin().topicId(),
+                                topic.topicId(),
+                                topic.partitionCount(),
+                                config.topics().isIncluded(topic.origin().name())
+                                        ? findTargets(
+                                                config,
+                                                topic.origin().site(),
+                                                topic.origin().name())
+                                        : Set.of())));
+        Set<String> unadoptedCopies = catalog.excludedTopics().keySet().stream()
+                .filter(name -> config.migration().adoptTopics()
+                        && config.getOtherSites(site).stream().anyMatch(origin -> name.startsWith(origin + ".")))
+                .collect(Collectors.toSet());
+        return new MirrorScope(site, Set.copyOf(config.sites().keySet()), config.groups(), topics, unadoptedCopies);
+    }
+
+    /** Returns the local names of the topics that were added, changed or removed since {@code previous}. */
+    Set<String> findChangedTopics(MirrorScope previous) {
+        return Stream.concat(topics.keySet().stream(), previous.topics.keySet().stream())
+                .filter(name -> !Objects.equals(topics.get(name), previous.topics.get(name)))
+                .collect(Collectors.toSet());
+    }
+
+    boolean includesGroup(String group) {
+        return !group.startsWith(TopicNames.INTERNAL_PREFIX) && groups.isIncluded(group);
+    }
+
+    boolean includesPartition(TopicPartition partition) {
+        Topic topic = topics.get(partition.topic());
+        return topic != null && partition.partition() < topic.partitionCount();
+    }
+
+    boolean isOrigin(TopicPartition partition) {
+        Topic topic = topics.get(partition.topic());
+        return topic != null && topic.originSite().equals(site);
+    }
+
+    @Nullable
+    String findOwner(String group) {
+        return groups.owners().stream()
+                .filter(owner -> owner.pattern().matches(group))
+                .map(GroupOwner::site)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the origin of a local partition, or null if its positions are not exported to {@code target}. */
+    @Nullable
+    OriginPartition findExportedOrigin(TopicPartition partition, String target) {
+        Topic topic = topics.get(partition.topic());
+        return topic == null || !topic.targets().contains(target)
+                ? null
+                : new OriginPartition(topic.originSite(), topic.originName(), partition.partition());
+    }
+
+    /** Returns whether {@code target} may learn of {@code group}. The topics of a share group are unknown. */
+    boolean exportsGroup(GroupState group, String target) {
+        Stream<String> names = group.isShareGroup()
+                ? topics.keySet().stream()
+                : group.positions.keySet().stream().map(TopicPartition::topic);
+        return names.map(topics::get)
+                .anyMatch(topic -> topic != null && topic.targets().contains(target));
+    }
+
+    private static Set<String> findTargets(MirrorConfig config, String origin, String topic) {
+        return config.sites().keySet().stream()
+                .filter(target -> target.equals(origin) || config.hasFlow(origin, target, topic))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+}

@@ -1,0 +1,212 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.kafka.group.GroupRecordDecoder;
+import io.sitemirror.worker.proto.StoredShardProgress;
+import io.sitemirror.worker.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies one partition of {@code __consumer_offsets}, read uncommitted, to a {@link ShardState} as the broker does: a
+ * transactional commit takes effect at its marker, and only if no later record has set the position. An open
+ * transaction thus delays only its own positions, and applying a record twice has no effect.
+ */
+final class OffsetsTail {
+    private static final Logger LOG = LoggerFactory.getLogger(OffsetsTail.class);
+    private static final long PENDING_MARKER_OFFSET = Long.MAX_VALUE;
+
+    /** {@code timestampMs} is the record's timestamp, and {@code timeMs} is when the commit counts as activity. */
+    private record LoggedCommit(GroupRecord.OffsetCommit commit, long recordOffset, long timestampMs, long timeMs) {}
+
+    private record OpenTransaction(long firstOffset, Map<PositionState, LoggedCommit> commits) {}
+
+    private final Map<Long, OpenTransaction> openTransactions = new HashMap<>();
+    private final ShardState state;
+    private final CommitApplier commitApplier;
+    private final Scheduler clock;
+    private final long translatorId;
+    private final LongSet translatorIds = new LongArraySet();
+    private final long knownEndOffset;
+
+    /**
+     * Creates a tail.
+     *
+     * @param translatorId the producer ID whose commits are translations
+     * @param standbyId the same for the shard's other transactional ID
+     * @param progress the commits that took effect before its read offset are in the checkpoints already
+     */
+    OffsetsTail(
+            ShardState state,
+            Scheduler clock,
+            long translatorId,
+            OptionalLong standbyId,
+            StoredShardProgress progress) {
+        this.state = state;
+        commitApplier = new CommitApplier(state);
+        this.clock = clock;
+        this.translatorId = translatorId;
+        translatorIds.add(translatorId);
+        standbyId.ifPresent(translatorIds::add);
+        translatorIds.add(progress.hasProducerId() ? progress.getProducerId() : translatorId);
+        translatorIds.add(progress.hasStandbyProducerId() ? progress.getStandbyProducerId() : translatorId);
+        knownEndOffset = progress.getReadOffset();
+    }
+
+    /** Applies {@code batch}, which is {@code historical} if it was written before the shard was taken over. */
+    void applyBatch(LogBatch batch, boolean historical) {
+        if (batch.isMarker()) {
+            endTransaction(batch.producerId(), batch.kind() == LogBatch.Kind.COMMIT_MARKER, batch.baseOffset());
+            return;
+        }
+        for (LogRecord record : batch.readRecords()) {
+            GroupRecord content = decodeRecord(record);
+            if (content instanceof GroupRecord.OffsetCommit commit) {
+                addCommit(
+                        batch,
+                        new LoggedCommit(
+                                commit,
+                                record.offset(),
+                                record.timestamp(),
+                                historical ? record.timestamp() : clock.getCurrentTimeMillis()));
+            } else if (content instanceof GroupRecord.OffsetRemoval removal) {
+                PositionState position = state.getOrCreatePosition(removal.group(), removal.partition());
+                if (advanceRecordOffset(position, record.offset())) {
+                    removeOffset(position, record.offset());
+                }
+            } else if (content instanceof GroupRecord.SubscriptionChange change) {
+                changeSubscription(change, batch.leaderEpoch());
+            }
+        }
+    }
+
+    /** Returns whether the translator's open transaction was seen to commit {@code position}. */
+    boolean hasOpenTranslation(PositionState position) {
+        OpenTransaction transaction = openTransactions.get(translatorId);
+        return transaction != null && transaction.commits().containsKey(position);
+    }
+
+    /** Applies the translator's open transaction ahead of its marker, so that the transaction can store the result. */
+    void applyOpenTranslations() {
+        endTransaction(translatorId, true, PENDING_MARKER_OFFSET);
+    }
+
+    /** Returns where a successor must start reading if this tail has read up to {@code readOffset}. */
+    long getResumeOffset(long readOffset) {
+        return openTransactions.values().stream()
+                .mapToLong(OpenTransaction::firstOffset)
+                .min()
+                .orElse(readOffset);
+    }
+
+    private static @Nullable GroupRecord decodeRecord(LogRecord record) {
+        try {
+            return record.key() == null ? null : GroupRecordDecoder.decode(record.key(), record.value());
+        } catch (KafkaException e) {
+            // Brokers store a classic member's subscription without validating it, so any client can cause this.
+            LOG.warn("Skipping offset {}: {}", record.offset(), e.getMessage());
+            return null;
+        }
+    }
+
+    private void changeSubscription(GroupRecord.SubscriptionChange change, int leaderEpoch) {
+        GroupState group = state.getOrCreateGroup(change.group());
+        Set<String> previousTopics = group.getSubscribedTopics();
+        group.leaderEpoch = leaderEpoch;
+        state.applySubscription(group, change.key(), change.subscription());
+        if (group.getSubscribedTopics().isEmpty()) {
+            // The recent commits were those of members that have left, not of a consumer that uses assign().
+            group.positions.values().stream()
+                    .filter(position -> previousTopics.contains(position.partition.topic()))
+                    .forEach(position -> {
+                        position.history.recordDeparture();
+                        state.requestStore(position);
+                    });
+        }
+    }
+
+    private void addCommit(LogBatch batch, LoggedCommit logged) {
+        PositionState position = state.getOrCreatePosition(
+                logged.commit().group(), logged.commit().partition());
+        boolean translation = isTranslator(batch.producerId());
+        if (!translation) {
+            position.group.leaderEpoch = batch.leaderEpoch();
+        }
+        if (batch.kind() == LogBatch.Kind.NON_TRANSACTIONAL) {
+            applyCommit(position, logged, false, logged.recordOffset());
+            return;
+        }
+        OpenTransaction transaction = openTransactions.computeIfAbsent(
+                batch.producerId(), unused -> new OpenTransaction(batch.baseOffset(), new LinkedHashMap<>()));
+        if (transaction.commits().put(position, logged) == null && !translation) {
+            position.openCommitCount++;
+        }
+    }
+
+    private void endTransaction(long producerId, boolean committed, long markerOffset) {
+        OpenTransaction transaction = openTransactions.remove(producerId);
+        if (transaction == null) {
+            return;
+        }
+        transaction.commits().forEach((position, logged) -> {
+            if (!isTranslator(producerId)) {
+                position.openCommitCount--;
+            }
+            if (committed) {
+                applyCommit(position, logged, isTranslator(producerId), markerOffset);
+            }
+        });
+    }
+
+    private void applyCommit(PositionState position, LoggedCommit logged, boolean translation, long effectiveOffset) {
+        if (!advanceRecordOffset(position, logged.recordOffset())) {
+            return;
+        }
+        GroupRecord.OffsetCommit commit = logged.commit();
+        if (commit.offset() < 0) {
+            // Clients read a negative offset as no offset.
+            removeOffset(position, effectiveOffset);
+        } else if (effectiveOffset < knownEndOffset) {
+            // A truncation can expose a commit from before a rewind. It is replaced like an outdated translation.
+            boolean replaceable = translation || commit.offset() > position.history.getOffset();
+            state.setCommittedOffset(position, commit.offset(), commit.metadata(), replaceable);
+        } else if (translation) {
+            // A translation is stored together with its checkpoint, unless the state topic lost its tail.
+            position.rewindCheckpointLost |= effectiveOffset != PENDING_MARKER_OFFSET
+                    && logged.recordOffset() >= knownEndOffset
+                    && commit.offset() < position.committedOffset;
+            state.applyTranslation(position, commit);
+        } else {
+            commitApplier.applyCommit(position, commit, logged.timestampMs(), logged.timeMs());
+        }
+    }
+
+    private boolean isTranslator(long producerId) {
+        return translatorIds.contains(producerId);
+    }
+
+    private void removeOffset(PositionState position, long effectiveOffset) {
+        if (effectiveOffset < knownEndOffset) {
+            state.setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
+        } else {
+            state.applyRemoval(position);
+        }
+    }
+
+    private static boolean advanceRecordOffset(PositionState position, long recordOffset) {
+        boolean isNewer = recordOffset > position.recordOffset;
+        position.recordOffset = Math.max(position.recordOffset, recordOffset);
+        return isNewer;
+    }
+}

@@ -1,0 +1,269 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.kafka.PartitionMaps;
+import io.sitemirror.worker.link.Requests;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.session.ShardContext;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.CheckpointStatus;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's position mirroring on one scheduler: connects its shards with the assignments and the other sites. */
+final class PositionMirror {
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    /** Lets related events, such as a subscription and its poll, share one additional tick. */
+    private static final Duration EARLY_TICK_DELAY = Duration.ofMillis(5);
+
+    private static final long DARK_SITE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final Duration MAX_REFRESH_INTERVAL = Duration.ofHours(1);
+
+    /** One position that cannot be translated delays readiness no longer than this. It keeps raising the age. */
+    private static final long MAX_READINESS_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private static final class Source {
+        final SiteImporter importer;
+        long translatedCount;
+        long translatedNanos;
+        boolean initialImportComplete;
+
+        /** When all shards had first evaluated the full state. Positions that wait from later on do not delay readiness. */
+        long snapshotNanos = Long.MAX_VALUE;
+
+        Source(SiteImporter importer, long startNanos) {
+            this.importer = importer;
+            translatedNanos = startNanos;
+        }
+    }
+
+    private final Map<String, Source> sources = new TreeMap<>();
+    private final List<ExportSession> exports = new ArrayList<>();
+    private final Set<TopicPartition> changedPartitions = PartitionMaps.createSet();
+    private final Set<TopicPartition> invalidatedPartitions = PartitionMaps.createSet();
+    private final List<Cancellable> registrations = new ArrayList<>();
+    private final String site;
+    private final Scheduler scheduler;
+    private final Transport transport;
+    private final Membership membership;
+    private final ObservableValue<MirrorConfig> config;
+    private final ObservableValue<TopicCatalog> catalog;
+    private final ShardSupervisor supervisor;
+    private final PositionsServer server;
+    private final long startTimeMs;
+    private Duration refreshInterval = MAX_REFRESH_INTERVAL;
+    private List<WorkerInfo> localOwners = List.of();
+    private @Nullable Cancellable earlyTick;
+    private boolean catalogLoaded;
+    private boolean shardsEnabled;
+    private volatile List<CheckpointStatus> status = List.of();
+
+    PositionMirror(
+            String site,
+            ShardContext context,
+            Transport transport,
+            Membership membership,
+            ObservableValue<MirrorConfig> config,
+            ObservableValue<TopicCatalog> catalog) {
+        this.site = site;
+        this.transport = transport;
+        this.membership = membership;
+        this.config = config;
+        this.catalog = catalog;
+        scheduler = context.scheduler();
+        startTimeMs = scheduler.getCurrentTimeMillis();
+        supervisor = new ShardSupervisor(
+                context,
+                membership,
+                MirrorScope.of(site, config.get(), catalog.get()),
+                this::requestTick,
+                this::countTranslation);
+        server = new PositionsServer(site, this, context, transport, config);
+        context.offsets()
+                .setChangeListener((partition, invalidated) ->
+                        (invalidated ? invalidatedPartitions : changedPartitions).add(partition));
+    }
+
+    /** Starts serving and reporting. */
+    void start() {
+        Requests.serve(transport, Service.POSITIONS, scheduler, server);
+        transport.listen(Service.CHECKPOINTS, scheduler, connection -> {
+            ExportSession session = new ExportSession(connection, scheduler, this::requestTick);
+            exports.add(session);
+            return session;
+        });
+        registrations.add(config.subscribe(scheduler, unused -> applyConfiguration()));
+        registrations.add(catalog.subscribe(scheduler, unused -> applyConfiguration()));
+        registrations.add(membership.getAssignments().subscribe(scheduler, unused -> requestTick()));
+        registrations.add(scheduler.scheduleRepeatedly(TICK_INTERVAL, this::runTick));
+        applyConfiguration();
+        runTick();
+    }
+
+    /** Permits running the assigned shards, which need the internal topics. */
+    void enableShards() {
+        shardsEnabled = true;
+        requestTick();
+    }
+
+    void close() {
+        registrations.forEach(Cancellable::cancel);
+        if (earlyTick != null) {
+            earlyTick.cancel();
+        }
+        supervisor.setOwners(List.of());
+        sources.values().forEach(source -> source.importer.close());
+        exports.forEach(ExportSession::close);
+    }
+
+    /** Sets the local brokers' {@code offsets.retention.minutes}. */
+    void setOffsetRetention(Duration retention) {
+        refreshInterval = Collections.min(List.of(retention.dividedBy(3), MAX_REFRESH_INTERVAL));
+    }
+
+    /** Returns one entry per other site. Thread-safe. */
+    List<CheckpointStatus> getStatus() {
+        return status;
+    }
+
+    List<PositionShard> getRunningShards() {
+        return supervisor.getShards().stream().filter(PositionShard::isRunning).toList();
+    }
+
+    private void applyConfiguration() {
+        MirrorConfig currentConfig = config.get();
+        TopicCatalog currentCatalog = catalog.get();
+        catalogLoaded |= currentCatalog.loaded();
+        supervisor.setScope(MirrorScope.of(site, currentConfig, currentCatalog));
+        sources.forEach((name, source) -> {
+            if (!currentConfig.sites().containsKey(name)) {
+                source.importer.close();
+            }
+        });
+        sources.keySet().retainAll(currentConfig.sites().keySet());
+        currentConfig
+                .getOtherSites(site)
+                .forEach(name -> sources.computeIfAbsent(
+                        name,
+                        unused -> new Source(
+                                new SiteImporter(transport, scheduler, site, name), scheduler.getNanoTime())));
+    }
+
+    /** Keeps the steps of a takeover from each waiting for the next tick. */
+    private void requestTick() {
+        if (earlyTick == null) {
+            earlyTick = scheduler.schedule(EARLY_TICK_DELAY, () -> {
+                earlyTick = null;
+                runTick();
+            });
+        }
+    }
+
+    private void runTick() {
+        List<WorkerInfo> owners = getOwners(site);
+        if (shardsEnabled && catalogLoaded && !owners.equals(localOwners)) {
+            localOwners = owners;
+            supervisor.setOwners(owners);
+        }
+        List<PositionShard> shards = getRunningShards();
+        List<PositionShard> assignedShards = supervisor.getShards();
+        sources.forEach((name, source) -> source.importer.setEndpoints(getOwners(name), assignedShards));
+        for (PositionShard shard : shards) {
+            Map<String, Long> receivedNanos = new HashMap<>();
+            sources.forEach((name, source) ->
+                    receivedNanos.compute(name, (key, absent) -> source.importer.getReceivedNanos(shard)));
+            shard.importProgress.setReceived(receivedNanos);
+            shard.planner.setDarkSite(findDarkSite(receivedNanos));
+        }
+        supervisor.onPartitionsChanged(changedPartitions, invalidatedPartitions);
+        changedPartitions.clear();
+        invalidatedPartitions.clear();
+        supervisor.runTick(refreshInterval);
+        exports.removeIf(ExportSession::isClosed);
+        for (PositionShard shard : shards) {
+            List<PositionState> changedPositions = shard.takePositionsToExport();
+            exports.forEach(export -> export.queueChanges(shard, changedPositions));
+        }
+        exports.forEach(ExportSession::sendUpdateIfDue);
+
+        status = sources.entrySet().stream()
+                .map(entry -> updateStatus(entry.getKey(), entry.getValue(), assignedShards))
+                .toList();
+    }
+
+    /** Returns the one site whose checkpoints do not reach {@code shard} although all others' do, or null. */
+    private @Nullable String findDarkSite(Map<String, Long> receivedNanos) {
+        long thresholdNanos = scheduler.getNanoTime() - DARK_SITE_TIMEOUT_NANOS;
+        List<String> silentSites = sources.keySet().stream()
+                .filter(name -> receivedNanos.getOrDefault(name, Long.MIN_VALUE) < thresholdNanos)
+                .toList();
+        return sources.size() > 1 && silentSites.size() == 1 ? silentSites.get(0) : null;
+    }
+
+    private CheckpointStatus updateStatus(String name, Source source, List<PositionShard> shards) {
+        long nowNanos = scheduler.getNanoTime();
+        boolean complete = !localOwners.isEmpty();
+        long translatedNanos = complete ? nowNanos : source.translatedNanos;
+        int groupCount = 0;
+        int conflictCount = 0;
+        long clampedCount = 0;
+        for (PositionShard shard : shards) {
+            ShardSummary.SourceFigures figures = shard.summary.getFigures(name);
+            groupCount += figures.groups.size();
+            conflictCount += figures.conflictGroups.size();
+            clampedCount += figures.clampedCount;
+            Long shardNanos = shard.getTranslatedNanos(name);
+            translatedNanos = Math.min(translatedNanos, shardNanos == null ? source.translatedNanos : shardNanos);
+            complete &= shardNanos != null;
+        }
+        source.translatedNanos = translatedNanos;
+        if (complete && !source.initialImportComplete) {
+            source.snapshotNanos = Math.min(source.snapshotNanos, nowNanos);
+            boolean pending = shards.stream()
+                    .flatMap(shard -> Stream.of(name, site).map(shard.summary::getFigures))
+                    .anyMatch(figures -> figures.getOldestPendingNanos() <= source.snapshotNanos);
+            // After a short outage, the consumers that committed before it may have moved away.
+            boolean imported = !pending && shards.stream().noneMatch(shard -> shard.isImportDeferred(startTimeMs));
+            source.initialImportComplete = imported || nowNanos - source.snapshotNanos > MAX_READINESS_DELAY_NANOS;
+        }
+        return new CheckpointStatus(
+                name,
+                groupCount,
+                clampedCount,
+                conflictCount,
+                source.translatedCount,
+                TimeUnit.NANOSECONDS.toMillis(nowNanos - translatedNanos),
+                source.initialImportComplete);
+    }
+
+    private void countTranslation(Checkpoint checkpoint) {
+        Source source = sources.get(checkpoint.getSite());
+        if (source != null) {
+            source.translatedCount++;
+        }
+    }
+
+    List<WorkerInfo> getOwners(String name) {
+        SiteAssignment assignment = membership.getAssignments().get().get(name);
+        return assignment == null ? List.of() : assignment.positionOwners();
+    }
+}

@@ -1,0 +1,160 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.link.Connection;
+import io.sitemirror.worker.link.Requests;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.position.query.GroupSelector;
+import io.sitemirror.worker.position.session.ShardContext;
+import io.sitemirror.worker.position.wire.MessageCompression;
+import io.sitemirror.worker.proto.PositionsRequest;
+import io.sitemirror.worker.proto.PositionsResponse;
+import io.sitemirror.worker.runtime.ObservableValue;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
+
+/** Serves {@link Service#POSITIONS}. Other sites get only the activity and subscriptions of exported groups. */
+final class PositionsServer implements Requests.Handler {
+    private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(4);
+    private static final String TOO_LARGE =
+            "The report exceeds the message size limit; use a pattern that matches fewer groups.";
+
+    private final String site;
+    private final PositionMirror mirror;
+    private final ShardContext context;
+    private final Transport transport;
+    private final ObservableValue<MirrorConfig> config;
+
+    PositionsServer(
+            String site,
+            PositionMirror mirror,
+            ShardContext context,
+            Transport transport,
+            ObservableValue<MirrorConfig> config) {
+        this.site = site;
+        this.mirror = mirror;
+        this.context = context;
+        this.transport = transport;
+        this.config = config;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> handle(String peerSite, byte[] requestBytes) throws IOException {
+        PositionsRequest request = PositionsRequest.parseFrom(requestBytes);
+        if (!peerSite.equals(site) && (!request.getForwarded() || request.getResolveGroupsCount() > 0)) {
+            return CompletableFuture.completedFuture(encodeError(
+                    "This worker belongs to site " + site + ", but the command's certificate names " + peerSite + "."));
+        }
+        try {
+            Predicate<String> selector =
+                    request.hasGroup() ? request.getGroup()::equals : new GroupSelector(request.getGroupPattern());
+            return (request.getForwarded()
+                            ? CompletableFuture.completedFuture(describeGroups(peerSite, request, selector))
+                            : forwardRequest(request))
+                    .thenApply(PositionsServer::encodeResponse);
+        } catch (PatternSyntaxException e) {
+            return CompletableFuture.completedFuture(encodeError("Invalid group pattern: " + e.getDescription()));
+        }
+    }
+
+    private PositionsResponse describeGroups(String peerSite, PositionsRequest request, Predicate<String> selector) {
+        PositionsResponse.Builder response = PositionsResponse.newBuilder();
+        Set<String> groupsToResolve = Set.copyOf(request.getResolveGroupsList());
+        Set<String> sites = config.get().sites().keySet();
+        for (PositionShard shard : mirror.getRunningShards()) {
+            response.addShards(shard.id.index());
+            GroupInspector inspector = new GroupInspector(
+                    shard, context.offsets(), context.scheduler().getNanoTime());
+            for (GroupState group : shard.state.groups.values()) {
+                if (!group.included
+                        || !selector.test(group.name)
+                        || !(peerSite.equals(site) || shard.state.getScope().exportsGroup(group, peerSite))
+                        || (group.positions.isEmpty() && !group.isShareGroup())) {
+                    continue;
+                }
+                if (groupsToResolve.contains(group.name)) {
+                    group.positions.values().forEach(shard.state::resolveConflict);
+                }
+                response.addGroups(
+                        peerSite.equals(site)
+                                ? inspector.describeTarget(group, sites, request.hasGroup())
+                                : inspector.describeSource(group, peerSite, sites));
+            }
+        }
+        return response.build();
+    }
+
+    private CompletableFuture<PositionsResponse> forwardRequest(PositionsRequest request) {
+        return mergeResponses((request.hasGroup() ? Stream.of(site) : config.get().sites().keySet().stream())
+                .map(name -> querySite(name, request)));
+    }
+
+    private CompletableFuture<PositionsResponse> querySite(String name, PositionsRequest request) {
+        PositionsRequest.Builder forwarded = request.toBuilder().setForwarded(true);
+        byte[] bytes = (name.equals(site) ? forwarded : forwarded.clearResolveGroups())
+                .build()
+                .toByteArray();
+        List<WorkerInfo> owners = mirror.getOwners(name);
+        return mergeResponses(owners.stream()
+                        .map(WorkerInfo::address)
+                        .distinct()
+                        .map(address -> queryWorker(name, address, bytes)))
+                .thenApply(merged -> {
+                    boolean complete = !owners.isEmpty()
+                            && Set.copyOf(merged.getShardsList()).size() == owners.size();
+                    return PositionsResponse.newBuilder()
+                            .addSites(name)
+                            .addAllCompleteSites(complete ? List.of(name) : List.of())
+                            .setError(merged.getError())
+                            .addAllGroups(merged.getGroupsList().stream()
+                                    .filter(group -> group.getSite().equals(name))
+                                    .toList())
+                            .build();
+                });
+    }
+
+    /** Returns an empty response for a worker that does not answer, which leaves its site incomplete. */
+    private CompletableFuture<PositionsResponse> queryWorker(String name, HostPort address, byte[] request) {
+        return Requests.send(transport, name, address, Service.POSITIONS, request, FORWARD_TIMEOUT)
+                .thenApply(bytes -> {
+                    try {
+                        return PositionsResponse.parseFrom(MessageCompression.decompress(bytes));
+                    } catch (IOException e) {
+                        throw new CompletionException(e);
+                    }
+                })
+                .exceptionally(failure -> PositionsResponse.getDefaultInstance());
+    }
+
+    private static CompletableFuture<PositionsResponse> mergeResponses(
+            Stream<CompletableFuture<PositionsResponse>> responses) {
+        return responses.reduce(
+                CompletableFuture.completedFuture(PositionsResponse.getDefaultInstance()),
+                (left, right) -> left.thenCombine(
+                        right,
+                        (first, second) -> first.toBuilder().mergeFrom(second).build()));
+    }
+
+    private static byte[] encodeResponse(PositionsResponse response) {
+        byte[] bytes = MessageCompression.compress(response);
+        return bytes.length > Connection.MAX_MESSAGE_SIZE
+                        || response.getSerializedSize() > MessageCompression.MAX_DECOMPRESSED_SIZE
+                ? encodeError(TOO_LARGE)
+                : bytes;
+    }
+
+    private static byte[] encodeError(String error) {
+        return MessageCompression.compress(
+                PositionsResponse.newBuilder().setError(error).build());
+    }
+}

@@ -1,0 +1,353 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.PartitionMaps;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.kafka.group.Subscription;
+import io.sitemirror.worker.position.PositionQueue.Purpose;
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The groups of one shard, the transitions of their positions, and the work that those transitions cause. */
+final class ShardState {
+    /** Names one part of a group's subscription. */
+    record SubscriptionKey(GroupState group, String key) {}
+
+    final Map<String, GroupState> groups = new LinkedHashMap<>();
+    final PositionQueue positionsToConvert = new PositionQueue(Purpose.CONVERT);
+    final PositionQueue positionsToExport = new PositionQueue(Purpose.EXPORT);
+    final PositionQueue positionsToTranslate = new PositionQueue(Purpose.TRANSLATE);
+    final PositionQueue clampedPositionsToStore = new PositionQueue(Purpose.STORE_CLAMPED);
+    final Set<PositionBlock> blocksToStore = new LinkedHashSet<>();
+    final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
+    final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
+    final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
+    private final List<PositionState> generationsToStore = new ArrayList<>();
+
+    private final Map<TopicPartition, List<PositionState>> positionsByPartition = PartitionMaps.createMap();
+    private final Scheduler clock;
+    private final WaitingPositions waitingPositions;
+    private MirrorScope scope;
+    private @Nullable Generation lastGeneration;
+
+    ShardState(MirrorScope scope, Scheduler clock, WaitingPositions waitingPositions) {
+        this.waitingPositions = waitingPositions;
+        this.scope = scope;
+        this.clock = clock;
+    }
+
+    /** Removes and returns all elements, in time proportional to their number and not to the set's capacity. */
+    static <T> List<T> drainQueue(Set<T> queue) {
+        if (queue.isEmpty()) {
+            return List.of();
+        }
+        List<T> elements = List.copyOf(queue);
+        elements.forEach(queue::remove);
+        return elements;
+    }
+
+    MirrorScope getScope() {
+        return scope;
+    }
+
+    /** Ends the replay of a takeover, and evaluates every position. */
+    void finishReplay() {
+        groups.values().forEach(group -> group.positions.values().forEach(PositionState::finishReplay));
+        setScope(scope);
+    }
+
+    /** Applies {@code newScope} and evaluates every position again. */
+    void setScope(MirrorScope newScope) {
+        scope = newScope;
+        for (GroupState group : groups.values()) {
+            group.applyScope(scope);
+            groupsToSeed.add(group);
+            group.positions.values().forEach(this::retireCheckpointsOfRemovedSites);
+            group.positions.values().forEach(this::requestEvaluation);
+            positionsToExport.addAll(group.positions.values());
+        }
+    }
+
+    /** Applies {@code newScope} and evaluates the positions that it can affect. */
+    void changeScope(MirrorScope newScope) {
+        if (!newScope.groups().equals(scope.groups())
+                || !newScope.configuredSites().equals(scope.configuredSites())) {
+            setScope(newScope);
+            return;
+        }
+        Set<String> changedTopics = newScope.findChangedTopics(scope);
+        scope = newScope;
+        groups.values().stream()
+                .filter(group -> !Collections.disjoint(changedTopics, group.getTopicsToSeed()))
+                .forEach(groupsToSeed::add);
+        positionsByPartition.forEach((partition, positions) -> {
+            if (changedTopics.contains(partition.topic())) {
+                for (PositionState position : positions) {
+                    requestEvaluation(position);
+                    positionsToExport.add(position);
+                    groupsToSeed.add(position.group);
+                }
+            }
+        });
+    }
+
+    GroupState getOrCreateGroup(String name) {
+        return groups.computeIfAbsent(name, unused -> new GroupState(name, scope, clock.getNanoTime()));
+    }
+
+    PositionState getOrCreatePosition(String groupName, TopicPartition partition) {
+        GroupState group = getOrCreateGroup(groupName);
+        PositionState position = group.positions.get(partition);
+        return position == null ? createPosition(group, partition, group.findFreeBlockIndex()) : position;
+    }
+
+    PositionState createPosition(GroupState group, TopicPartition partition, int blockIndex) {
+        PositionState position = new PositionState(group, PartitionMaps.internPartition(partition));
+        group.addPosition(position, blockIndex);
+        positionsByPartition
+                .computeIfAbsent(position.partition, unused -> new ArrayList<>(1))
+                .add(position);
+        return position;
+    }
+
+    Set<TopicPartition> getPartitions() {
+        return positionsByPartition.keySet();
+    }
+
+    List<PositionState> getPositions(TopicPartition partition) {
+        return positionsByPartition.getOrDefault(partition, List.of());
+    }
+
+    void removePosition(PositionState position) {
+        setUnclamped(position, null);
+        position.clearCheckpoints();
+        markChanged(position);
+        position.group.removePosition(position);
+        positionsByPartition.computeIfPresent(position.partition, (partition, positions) -> {
+            positions.remove(position);
+            return positions.isEmpty() ? null : positions;
+        });
+        if (!positionsByPartition.containsKey(position.partition)) {
+            waitingPositions.removeWaiters(this, position.partition);
+        }
+    }
+
+    /** Deleting a topic deletes its offsets, so a position without one may belong to a new incarnation. */
+    void requestTopicCheck(PositionState position) {
+        position.topicCheckNanos = clock.getNanoTime();
+    }
+
+    /** Suspends a position until the offset translator reports a change of its partition. */
+    void suspendPosition(PositionState position) {
+        waitingPositions.addPosition(this, position);
+    }
+
+    void resumePosition(PositionState position) {
+        if (position.clamped && position.unconvertedCommit == null) {
+            clampedAdvances.addPosition(position, clock.getNanoTime());
+        } else {
+            requestEvaluation(position);
+        }
+    }
+
+    void close() {
+        waitingPositions.removeShard(this);
+    }
+
+    void requestStore(PositionState position) {
+        if (position.block != null) {
+            blocksToStore.add(position.block);
+        }
+    }
+
+    void requestEvaluation(PositionState position) {
+        positionsToTranslate.add(position);
+        if (position.unconvertedCommit != null) {
+            positionsToConvert.add(position);
+        }
+    }
+
+    /** Records what the broker holds, without treating it as the application's progress. */
+    void setCommittedOffset(PositionState position, long offset, String metadata, boolean imported) {
+        storeCommittedOffset(position, offset, metadata, imported);
+        requestEvaluation(position);
+    }
+
+    private void storeCommittedOffset(PositionState position, long offset, String metadata, boolean imported) {
+        if (!imported && (offset == PositionState.NO_OFFSET || position.committedOffset == PositionState.NO_OFFSET)) {
+            requestTopicCheck(position);
+        }
+        position.committedOffset = offset;
+        position.metadataHash = metadata.hashCode();
+        position.imported = imported;
+        position.translationRepeated = false;
+        if (position.unclamped != null) {
+            clampedPositionsToStore.add(position);
+        }
+        requestStore(position);
+    }
+
+    /** Applies a commit of the translator. Evaluating it again would advance a clamped position in every transaction. */
+    void applyTranslation(PositionState position, GroupRecord.OffsetCommit commit) {
+        position.displaced |= position.hasOwnCommit() && position.isSubscribed();
+        position.refreshDue = false;
+        position.discardUnconvertedCommits();
+        storeCommittedOffset(position, commit.offset(), commit.metadata(), true);
+    }
+
+    /** Applies the expiry or deletion of the committed offset. A translation is then committed again. */
+    void applyRemoval(PositionState position) {
+        if (position.hasOwnCommit() || position.selectGenerations().includesSite(scope.site())) {
+            retireLocalCheckpoint(position);
+        }
+        position.displaced = false;
+        position.history.clearOverrides();
+        setUnclamped(position, null);
+        setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
+    }
+
+    void applySubscription(GroupState group, String key, @Nullable Subscription subscription) {
+        group.setSubscription(key, subscription);
+        subscriptionsToStore.add(new SubscriptionKey(group, key));
+        groupsToSeed.add(group);
+        for (PositionState position : group.positions.values()) {
+            if (position.displaced) {
+                position.displaced = false;
+                requestStore(position);
+            }
+            if (position.translationState != TranslationState.LOCAL) {
+                positionsToTranslate.add(position);
+            }
+        }
+    }
+
+    /** Replaces the checkpoint of another site. */
+    void mergeCheckpoint(PositionState position, Checkpoint checkpoint) {
+        Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
+        if (checkpoint.equals(previous)) {
+            return;
+        }
+        if (position.committedOffset == PositionState.NO_OFFSET && position.topicCheckNanos == null) {
+            requestTopicCheck(position);
+        }
+        if (previous == null || !previous.generation().equals(checkpoint.generation())) {
+            // A new generation may be a rewind.
+            setUnclamped(position, null);
+        }
+        position.rewindCheckpointLost = false;
+        position.putCheckpoint(checkpoint);
+        markChanged(position);
+    }
+
+    void setLocalCheckpoint(PositionState position, Checkpoint checkpoint) {
+        position.putCheckpoint(checkpoint);
+        position.localCheckpointOutdated = false;
+        position.group.exportNanos = clock.getNanoTime();
+        positionsToExport.add(position);
+        requestStore(position);
+        positionsToTranslate.add(position);
+    }
+
+    void retireLocalCheckpoint(PositionState position) {
+        position.discardUnconvertedCommits();
+        Checkpoint local = position.findCheckpoint(scope.site());
+        if (local != null && local.generation().kind() != Generation.Kind.RETIRED) {
+            setLocalCheckpoint(position, local.toRetired());
+        }
+    }
+
+    /** Makes the committed offset this site's checkpoint, because it is in use here and its source cannot supply it. */
+    void adoptCommittedOffset(PositionState position) {
+        String metadata = position.getCheckpoints().stream()
+                .map(Checkpoint::metadata)
+                .filter(text -> text.hashCode() == position.metadataHash)
+                .findFirst()
+                .orElse("");
+        position.unconvertedCommit = new PositionState.LocalCommit(
+                createGeneration(position, Generation.Kind.COMMIT),
+                position.committedOffset,
+                OriginPosition.UNKNOWN_EPOCH,
+                metadata);
+        setCommittedOffset(position, position.committedOffset, metadata, false);
+    }
+
+    /** Ends a conflict: the position that this site holds, its own or the lowest, supersedes all others. */
+    void resolveConflict(PositionState position) {
+        Checkpoint current = position.findCheckpoint(position.source);
+        if (current != null
+                && position.unconvertedCommit == null
+                && position.selectGenerations().isConflict()) {
+            setLocalCheckpoint(
+                    position,
+                    new Checkpoint(
+                            createGeneration(position, Generation.Kind.COMMIT),
+                            current.position(),
+                            current.metadata()));
+        }
+    }
+
+    /**
+     * Returns a generation that no commit caused. If it were exported and then lost, a site that received it would keep
+     * it, and the others would never supersede it. A lost seed is harmless, because any commit takes precedence.
+     */
+    Generation createGeneration(PositionState position, Generation.Kind kind) {
+        if (kind == Generation.Kind.COMMIT) {
+            position.unstoredGenerationCount++;
+            generationsToStore.add(position);
+        }
+        return internGeneration(
+                Generation.createAfter(position.getGenerations(), scope.site(), 0, kind, clock.getCurrentTimeMillis()));
+    }
+
+    /** The positions of one commit get equal generations, which then share an instance. */
+    Generation internGeneration(Generation generation) {
+        if (lastGeneration == null || !lastGeneration.equals(generation)) {
+            lastGeneration = generation;
+        }
+        return lastGeneration;
+    }
+
+    /** Returns the task that exports the generations created so far, to be run once they are stored. */
+    Runnable takeGenerationExportTask() {
+        List<PositionState> positions = List.copyOf(generationsToStore);
+        generationsToStore.clear();
+        return () -> {
+            positions.forEach(position -> position.unstoredGenerationCount--);
+            positionsToExport.addAll(positions);
+        };
+    }
+
+    void setUnclamped(PositionState position, @Nullable OriginPosition unclamped) {
+        if (!Objects.equals(position.unclamped, unclamped)) {
+            position.unclamped = unclamped;
+            requestStore(position);
+            clampedPositionsToStore.add(position);
+        }
+    }
+
+    /** A removed site sends its checkpoints to no new site, so the site at which the group is active must adopt them. */
+    private void retireCheckpointsOfRemovedSites(PositionState position) {
+        for (Checkpoint checkpoint : position.getCheckpoints()) {
+            if (!scope.configuredSites().contains(checkpoint.getSite())) {
+                position.putCheckpoint(checkpoint.toRetired());
+            }
+        }
+    }
+
+    private void markChanged(PositionState position) {
+        requestStore(position);
+        requestEvaluation(position);
+    }
+}

@@ -1,0 +1,162 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.Selection;
+import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.ProblemRegistry;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.KafkaException;
+
+/** Maintains a shard's status figures and per-group problems as positions change state. */
+final class ShardSummary {
+    private static final String CONFLICT = "position_conflict";
+    private static final String RAISED = "position_below_log_start";
+    private static final String REJECTED = "position_commit_rejected";
+    private static final String SHARE_GROUP = "share_group_not_mirrored";
+
+    /** The figures of one source site. The maps count positions by group. */
+    static final class SourceFigures {
+        final Map<GroupState, Integer> groups = new HashMap<>();
+        final Map<GroupState, Integer> conflictGroups = new HashMap<>();
+
+        /** The positions that lack their translation, with the time since when, oldest first. */
+        final Map<PositionState, Long> pendingSinceNanos = new LinkedHashMap<>();
+
+        long clampedCount;
+
+        long getOldestPendingNanos() {
+            return pendingSinceNanos.isEmpty()
+                    ? Long.MAX_VALUE
+                    : pendingSinceNanos.values().iterator().next();
+        }
+    }
+
+    private final Map<String, SourceFigures> sources = new HashMap<>();
+    private final Map<String, Map<GroupState, Integer>> problemGroups = new HashMap<>();
+    private final ProblemRegistry problems;
+    private final Scheduler clock;
+
+    ShardSummary(ProblemRegistry problems, Scheduler clock) {
+        this.problems = problems;
+        this.clock = clock;
+    }
+
+    SourceFigures getFigures(String source) {
+        return sources.computeIfAbsent(source, unused -> new SourceFigures());
+    }
+
+    void setState(PositionState position, TranslationState state, String source, Selection selection) {
+        changeState(position, state, source);
+        List<String> sites = state != TranslationState.NONE && selection.isConflict()
+                ? selection.winners().stream().map(Generation::site).sorted().toList()
+                : List.of();
+        if (sites.equals(position.conflictSites)) {
+            return;
+        }
+        position.conflictSites.forEach(site -> addCount(getFigures(site).conflictGroups, position.group, -1));
+        sites.forEach(site -> addCount(getFigures(site).conflictGroups, position.group, 1));
+        if (countProblem(CONFLICT, position.group, !position.conflictSites.isEmpty(), !sites.isEmpty())) {
+            problems.report(
+                    CONFLICT,
+                    position.group.name,
+                    "The group consumes " + position.partition + " independently at " + String.join(" and ", sites)
+                            + ". Each keeps its position; other sites get the lowest.",
+                    "Stop it at all sites but one and run `sitemirror failover --to` that site, or list it in groups.owners or groups.exclude.");
+        }
+        position.conflictSites = sites;
+    }
+
+    void setPending(PositionState position) {
+        changeState(position, TranslationState.PENDING, position.source);
+    }
+
+    void reportRejection(PositionState position, String source, KafkaException error) {
+        if (!getProblemGroups(REJECTED).containsKey(position.group)) {
+            problems.report(
+                    REJECTED,
+                    position.group.name,
+                    "The local cluster rejected TxnOffsetCommit for " + position.partition + ": " + error,
+                    "Grant Read on the group and the topic, or list the group in groups.exclude. The commit is retried.");
+        }
+        changeState(position, TranslationState.REJECTED, source);
+    }
+
+    void checkGroupType(GroupState group) {
+        if (countProblem(
+                SHARE_GROUP,
+                group,
+                getProblemGroups(SHARE_GROUP).containsKey(group),
+                group.included && group.isShareGroup())) {
+            problems.report(
+                    SHARE_GROUP,
+                    group.name,
+                    "This is a share group, whose delivery state is not mirrored.",
+                    "Set its start offsets at the other site before moving it, and list it in groups.exclude.");
+        }
+    }
+
+    void clearProblems() {
+        problemGroups.forEach((kind, groups) -> groups.keySet().forEach(group -> problems.clear(kind, group.name)));
+    }
+
+    private void changeState(PositionState position, TranslationState state, String source) {
+        TranslationState previous = position.translationState;
+        boolean sameSource = source.equals(position.source);
+        if (state == previous && sameSource) {
+            return;
+        }
+        SourceFigures previousFigures = getFigures(position.source);
+        SourceFigures figures = getFigures(source);
+        if (!sameSource && !position.source.isEmpty()) {
+            addCount(previousFigures.groups, position.group, -1);
+        }
+        if (!sameSource && !source.isEmpty()) {
+            addCount(figures.groups, position.group, 1);
+        }
+        previousFigures.clampedCount -= previous == TranslationState.CLAMPED ? 1 : 0;
+        figures.clampedCount += state == TranslationState.CLAMPED ? 1 : 0;
+        previousFigures.pendingSinceNanos.remove(position);
+        if (state == TranslationState.PENDING || state == TranslationState.REJECTED) {
+            figures.pendingSinceNanos.put(position, clock.getNanoTime());
+        }
+        countProblem(
+                REJECTED, position.group, previous == TranslationState.REJECTED, state == TranslationState.REJECTED);
+        if (countProblem(
+                RAISED, position.group, previous == TranslationState.RAISED, state == TranslationState.RAISED)) {
+            problems.report(
+                    RAISED,
+                    position.group.name,
+                    "The group's position at " + source + " is below the log start of " + position.partition
+                            + ", so it would miss deleted records here.",
+                    "Let the group catch up before moving it, or raise the topic's retention.");
+        }
+        position.translationState = state;
+        position.source = source;
+    }
+
+    /** Counts one position's change, clears the problem with its last position, and returns whether it has begun. */
+    private boolean countProblem(String kind, GroupState group, boolean wasAffected, boolean isAffected) {
+        if (wasAffected == isAffected) {
+            return false;
+        }
+        int count = addCount(getProblemGroups(kind), group, isAffected ? 1 : -1);
+        if (count == 0) {
+            problems.clear(kind, group.name);
+        }
+        return isAffected && count == 1;
+    }
+
+    private Map<GroupState, Integer> getProblemGroups(String kind) {
+        return problemGroups.computeIfAbsent(kind, unused -> new HashMap<>());
+    }
+
+    private static int addCount(Map<GroupState, Integer> counts, GroupState group, int delta) {
+        int count = counts.merge(group, delta, Integer::sum);
+        counts.remove(group, 0);
+        return count;
+    }
+}

@@ -1,0 +1,212 @@
+package io.sitemirror.worker.position;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.ReconnectingConnection;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.position.wire.CheckpointDecoder;
+import io.sitemirror.worker.position.wire.MessageCompression;
+import io.sitemirror.worker.proto.CheckpointRequest;
+import io.sitemirror.worker.proto.CheckpointUpdate;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Subscribes this worker's shards to the checkpoints of one other site, with one connection per owner of their groups there.
+ *
+ * <p>A source shard's checkpoints are accepted only from its assigned owner, and each change of owner or connection
+ * starts with the full state, so a delayed update of a previous owner cannot replace a newer one.
+ */
+final class SiteImporter {
+    /** All commits before {@code completeNanos} have arrived for the local shards in {@code targets}. */
+    private record Coverage(Map<Integer, PositionShard> targets, long completeNanos) {}
+
+    private final Map<WorkerInfo, Session> sessions = new LinkedHashMap<>();
+    private final Map<Integer, Coverage> coverageBySourceShard = new HashMap<>();
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final String localSite;
+    private final String sourceSite;
+    private List<WorkerInfo> owners = List.of();
+    private List<PositionShard> shards = List.of();
+    private Map<Integer, PositionShard> targets = Map.of();
+    private int targetShardCount = 1;
+
+    SiteImporter(Transport transport, Scheduler scheduler, String localSite, String sourceSite) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.localSite = localSite;
+        this.sourceSite = sourceSite;
+    }
+
+    /**
+     * Subscribes the running ones of {@code assignedShards}. A loading shard's connections are opened in advance.
+     *
+     * @param newOwners the source's position owners
+     */
+    void setEndpoints(List<WorkerInfo> newOwners, List<PositionShard> assignedShards) {
+        Map<Integer, PositionShard> newTargets = assignedShards.stream()
+                .filter(PositionShard::isRunning)
+                .collect(Collectors.toMap(shard -> shard.id.index(), shard -> shard));
+        if (owners.equals(newOwners) && shards.equals(assignedShards) && targets.equals(newTargets)) {
+            return;
+        }
+        owners = newOwners;
+        shards = assignedShards;
+        for (Session session : List.copyOf(sessions.values())) {
+            // An unused connection stays open, because a reloaded shard would otherwise wait for a handshake.
+            if (!owners.contains(session.worker)) {
+                session.connection.close();
+                sessions.remove(session.worker);
+            }
+        }
+        for (PositionShard shard : shards) {
+            targetShardCount = shard.id.count();
+            getSourceShards(shard).forEach(index -> sessions.computeIfAbsent(owners.get(index), Session::new));
+        }
+        Map<Integer, PositionShard> retainedTargets = new HashMap<>(targets);
+        if (retainedTargets.entrySet().retainAll(newTargets.entrySet()) && !retainedTargets.equals(newTargets)) {
+            // A reloaded shard has lost what it received, and gets the full state only if it was unsubscribed.
+            subscribeTargets(retainedTargets);
+        }
+        subscribeTargets(newTargets);
+    }
+
+    /** Returns the time before which all commits of the source have reached {@code shard}, or null if there is none. */
+    @Nullable
+    Long getReceivedNanos(PositionShard shard) {
+        long receivedNanos = Long.MAX_VALUE;
+        for (int index : getSourceShards(shard).toArray()) {
+            Coverage coverage = coverageBySourceShard.get(index);
+            if (coverage == null || !shard.equals(coverage.targets().get(shard.id.index()))) {
+                return null;
+            }
+            receivedNanos = Math.min(receivedNanos, coverage.completeNanos());
+        }
+        return owners.isEmpty() ? null : receivedNanos;
+    }
+
+    void close() {
+        setEndpoints(List.of(), List.of());
+    }
+
+    private void subscribeTargets(Map<Integer, PositionShard> newTargets) {
+        targets = newTargets;
+        sessions.values().forEach(Session::sendSubscription);
+    }
+
+    /** Returns the source's shards that can hold groups of {@code shard}. With equal shard counts, a group has the same shard at both sites. */
+    private IntStream getSourceShards(PositionShard shard) {
+        return owners.size() == shard.id.count() ? IntStream.of(shard.id.index()) : IntStream.range(0, owners.size());
+    }
+
+    private static ByteString encodeBits(IntStream indexes) {
+        BitSet bits = new BitSet();
+        indexes.forEach(bits::set);
+        return ByteString.copyFrom(bits.toByteArray());
+    }
+
+    private final class Session implements ConnectionHandler {
+        private final WorkerInfo worker;
+        private final ReconnectingConnection connection;
+        private CheckpointDecoder decoder = new CheckpointDecoder(localSite, sourceSite);
+        private Map<Integer, PositionShard> polledTargets = Map.of();
+        private List<PositionShard> servedTargets = List.of();
+        private long pollNanos;
+
+        Session(WorkerInfo worker) {
+            this.worker = worker;
+            connection = new ReconnectingConnection(
+                    transport, scheduler, sourceSite, worker::address, Service.CHECKPOINTS, this);
+        }
+
+        @Override
+        public void onOpen() {
+            sendSubscription();
+            sendPoll();
+        }
+
+        @Override
+        public void onMessage(ByteBuf message) throws IOException {
+            CheckpointUpdate update =
+                    CheckpointUpdate.parseFrom(MessageCompression.decompress(ByteBufUtil.getBytes(message)));
+            for (CheckpointDecoder.Row row : decoder.decodeUpdate(update)) {
+                PositionShard target = targets.get(ClampedPosition.getGroupPartition(row.group(), targetShardCount));
+                if (target != null && ownsShard(ClampedPosition.getGroupPartition(row.group(), owners.size()))) {
+                    if (row.checkpoint().getSite().equals(sourceSite)) {
+                        target.inbox.addCheckpoint(row.group(), row.partition(), row.checkpoint());
+                    } else {
+                        target.inbox.addRelayedCheckpoint(row.group(), row.partition(), row.checkpoint());
+                    }
+                }
+            }
+            Coverage coverage = new Coverage(
+                    polledTargets,
+                    Math.min(
+                            scheduler.getNanoTime(),
+                            pollNanos + TimeUnit.MILLISECONDS.toNanos(update.getCompleteAfterMs())));
+            BitSet.valueOf(update.getCompleteShards().toByteArray()).stream()
+                    .filter(this::ownsShard)
+                    .forEach(index -> coverageBySourceShard.put(index, coverage));
+            sendPoll();
+        }
+
+        @Override
+        public void onClose(Throwable cause) {
+            decoder = new CheckpointDecoder(localSite, sourceSite);
+            servedTargets = List.of();
+        }
+
+        void sendSubscription() {
+            if (!connection.isOpen()) {
+                return;
+            }
+            List<PositionShard> previousTargets = servedTargets;
+            servedTargets = targets.values().stream()
+                    .filter(shard -> getSourceShards(shard).anyMatch(this::ownsShard))
+                    .toList();
+            servedTargets.stream()
+                    .filter(shard -> !previousTargets.contains(shard))
+                    .forEach(PositionShard::startCatchUp);
+            connection.send(CheckpointRequest.newBuilder()
+                    .setSubscribe(CheckpointRequest.Shards.newBuilder()
+                            .setTargetShardCount(targetShardCount)
+                            .setReturnRequested(targets.values().stream().anyMatch(PositionShard::isReturnPending))
+                            .setTargetShards(
+                                    encodeBits(targets.keySet().stream().mapToInt(Integer::intValue)))
+                            .setSourceShards(
+                                    encodeBits(IntStream.range(0, owners.size()).filter(this::ownsShard))))
+                    .build());
+        }
+
+        private void sendPoll() {
+            polledTargets = targets;
+            pollNanos = scheduler.getNanoTime();
+            connection.send(CheckpointRequest.newBuilder()
+                    .setPoll(true)
+                    .setMaxSilenceMs(targets.values().stream()
+                            .mapToLong(PositionShard::getMaxSilenceMs)
+                            .max()
+                            .orElse(0))
+                    .build());
+        }
+
+        private boolean ownsShard(int index) {
+            return index < owners.size() && owners.get(index).equals(worker);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.sitemirror.worker.position.query;
+
+import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.proto.GroupSummary;
+import io.sitemirror.worker.proto.PositionsResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines the sites' summaries into a {@link FailoverReport}.
+ *
+ * @param source the only site to move groups from, or null for all
+ * @param queryMs how long the response took, which bounds the time between any two summaries
+ * @param elapsedMs the time from the start of the command to the start of the query
+ * @param answeredSites the sites that answered an earlier query of the command
+ */
+public record FailoverAssessment(
+        PositionsResponse response,
+        String target,
+        @Nullable String source,
+        long queryMs,
+        long elapsedMs,
+        Set<String> answeredSites) {
+    /** A source whose checkpoints are younger than this may only be replacing a worker. */
+    private static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
+
+    public FailoverReport createReport() {
+        List<String> unreachableSites = response.getSitesList().stream()
+                .filter(site -> isSource(site) && !isReachable(site))
+                .sorted()
+                .toList();
+        Map<String, List<GroupSummary>> summaries = response.getGroupsList().stream()
+                .filter(summary -> summary.getSite().equals(target) || isSource(summary.getSite()))
+                .collect(Collectors.groupingBy(GroupSummary::getGroup, TreeMap::new, Collectors.toList()));
+        return new FailoverReport(
+                target,
+                unreachableSites,
+                summaries.entrySet().stream()
+                        .map(entry -> assessGroup(entry.getKey(), entry.getValue()))
+                        .toList());
+    }
+
+    private FailoverReport.Group assessGroup(String group, List<GroupSummary> summaries) {
+        GroupSummary local = summaries.stream()
+                .filter(summary -> summary.getSite().equals(target))
+                .findFirst()
+                .orElse(GroupSummary.getDefaultInstance());
+        List<GroupSummary> remotes = summaries.stream()
+                .filter(summary -> isSource(summary.getSite()))
+                .toList();
+        List<String> sources =
+                local.getSourcesList().stream().filter(this::isSource).toList();
+        Long ageMs = sources.stream().allMatch(local::containsAgeMs)
+                ? sources.stream().map(local::getAgeMsOrThrow).reduce(0L, Math::max)
+                : null;
+        return new FailoverReport.Group(
+                group,
+                findState(local, remotes, sources),
+                sources,
+                summaries.stream()
+                        .filter(GroupSummary::getActive)
+                        .map(GroupSummary::getSite)
+                        .sorted()
+                        .toList(),
+                ageMs,
+                local.getPositionCountsMap().values().stream()
+                        .mapToInt(Integer::intValue)
+                        .sum(),
+                countPositions(local, TranslationState.CLAMPED),
+                local.getMissingRecordCount(),
+                List.copyOf(local.getMissingTopicsList()),
+                mergeTopics(remotes, GroupSummary::getMissedTopicsList),
+                mergeTopics(remotes, GroupSummary::getUnverifiedTopicsList),
+                List.copyOf(local.getConflictSitesList()));
+    }
+
+    private FailoverReport.State findState(GroupSummary local, List<GroupSummary> remotes, List<String> sources) {
+        if (local.getShareGroup() || remotes.stream().anyMatch(GroupSummary::getShareGroup)) {
+            return FailoverReport.State.SHARE_GROUP;
+        }
+        if (local.getConflictSitesCount() > 0) {
+            return FailoverReport.State.CONFLICT;
+        }
+        if (remotes.stream().anyMatch(GroupSummary::getActive)) {
+            return FailoverReport.State.ACTIVE_AT_SOURCE;
+        }
+        boolean reachable = sources.stream().noneMatch(site -> isDark(site, local));
+        if (reachable && countPositions(local, TranslationState.CLAMPED) + local.getMissingTopicsCount() > 0) {
+            return FailoverReport.State.COPY_BEHIND;
+        }
+        if (countPositions(local, TranslationState.PENDING) + countPositions(local, TranslationState.REJECTED) > 0
+                || sources.stream().anyMatch(site -> !isReachable(site) && !isDark(site, local))
+                || !remotes.stream().allMatch(remote -> isTranslated(remote, local))) {
+            return FailoverReport.State.CHECKPOINT_PENDING;
+        }
+        if (local.getWithheldPositionCount() > 0) {
+            return FailoverReport.State.ACTIVE_AT_TARGET;
+        }
+        return reachable ? FailoverReport.State.READY : FailoverReport.State.SOURCE_UNREACHABLE;
+    }
+
+    /** Returns whether the target is current as of a time after both the command's start and the last change. */
+    private boolean isTranslated(GroupSummary remote, GroupSummary local) {
+        return local.getAgeMsOrDefault(remote.getSite(), Long.MAX_VALUE)
+                < Math.min(elapsedMs, remote.getUnchangedMs() - queryMs);
+    }
+
+    private boolean isSource(String site) {
+        return source == null ? !site.equals(target) : site.equals(source);
+    }
+
+    private boolean isReachable(String site) {
+        return response.getCompleteSitesList().contains(site);
+    }
+
+    /** A source that stops answering during a planned move does not turn it into an unplanned one. */
+    private boolean isDark(String site, GroupSummary local) {
+        return !isReachable(site)
+                && !answeredSites.contains(site)
+                && local.getAgeMsOrDefault(site, Long.MAX_VALUE) > MIN_DARK_SOURCE_AGE_MS;
+    }
+
+    private static int countPositions(GroupSummary summary, TranslationState state) {
+        return summary.getPositionCountsOrDefault(state.name(), 0);
+    }
+
+    private static List<String> mergeTopics(List<GroupSummary> summaries, Function<GroupSummary, List<String>> topics) {
+        return summaries.stream()
+                .map(topics)
+                .flatMap(List::stream)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+}

@@ -1,0 +1,70 @@
+package io.sitemirror.worker.position.query;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What moving groups to a site would do.
+ *
+ * @param unreachableSites source sites that did not answer completely, and may have later commits
+ */
+public record FailoverReport(String target, List<String> unreachableSites, List<Group> groups) {
+    /** The first of these conditions that applies to a group. */
+    public enum State {
+        /** Share groups are not mirrored. */
+        SHARE_GROUP,
+        /** The group consumes independently at several sites. */
+        CONFLICT,
+        /** The group has members or recent commits at a source. */
+        ACTIVE_AT_SOURCE,
+        /** The target lacks a topic, or records that the group has processed. */
+        COPY_BEHIND,
+        /** The last commits are not yet known to be translated. */
+        CHECKPOINT_PENDING,
+        /** Members at the target, which may be dead, or recent commits keep some positions from being translated. */
+        ACTIVE_AT_TARGET,
+        /** The group can start at the target, and repeats what it processed after the last checkpoint. */
+        SOURCE_UNREACHABLE,
+        /** The group can start at the target with zero repeats. */
+        READY;
+
+        /** Returns whether {@code failover} waits for this state to end. */
+        public boolean isPending() {
+            return this == CONFLICT
+                    || this == ACTIVE_AT_SOURCE
+                    || this == COPY_BEHIND
+                    || this == CHECKPOINT_PENDING
+                    || this == ACTIVE_AT_TARGET;
+        }
+    }
+
+    /**
+     * One group. Topics have their names at the target.
+     *
+     * @param sources the other sites whose checkpoints are current
+     * @param activeSites all sites at which the group has members or recent commits
+     * @param checkpointAgeMs the highest age among the sources, or null if unknown
+     * @param missingRecordCount origin offsets between the copies' ends and the checkpoints
+     * @param missingTopics topics with checkpoints for partitions that the target does not have
+     * @param missedTopics topics that the group reads at a source, and that its subscription would not match here
+     * @param unverifiedTopics topics that have another name here, where brokers do not know the group's pattern
+     */
+    public record Group(
+            String group,
+            State state,
+            List<String> sources,
+            List<String> activeSites,
+            @Nullable Long checkpointAgeMs,
+            int positionCount,
+            int clampedPositionCount,
+            long missingRecordCount,
+            List<String> missingTopics,
+            List<String> missedTopics,
+            List<String> unverifiedTopics,
+            List<String> conflictSites) {}
+
+    /** Returns whether waiting could improve the state of any group. */
+    public boolean hasPendingGroups() {
+        return groups.stream().anyMatch(group -> group.state().isPending());
+    }
+}

@@ -1,0 +1,156 @@
+package io.sitemirror.worker.position.query;
+
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.config.NamePattern;
+import io.sitemirror.worker.link.Requests;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.wire.MessageCompression;
+import io.sitemirror.worker.proto.PositionsRequest;
+import io.sitemirror.worker.proto.PositionsResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The blocking client behind the {@code positions} and {@code failover} commands. It talks to one site's workers. */
+public final class PositionsClient {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final long MIN_POLL_INTERVAL_MS = 500;
+    private static final int MAX_ATTEMPT_COUNT = 10;
+
+    private final Transport transport;
+    private final String site;
+    private final List<HostPort> workers;
+
+    /** Creates a client for {@code site}, whose identity {@code transport} must have. */
+    public PositionsClient(Transport transport, String site, List<HostPort> workers) {
+        this.transport = transport;
+        this.site = site;
+        this.workers = List.copyOf(workers);
+    }
+
+    /** Returns the positions of {@code group}, ordered by partition; none if it is unknown or excluded. */
+    public List<PositionReport> getPositions(String group) throws IOException, InterruptedException {
+        return sendRequest(PositionsRequest.newBuilder().setGroup(group).build()).getGroupsList().stream()
+                .limit(1)
+                .flatMap(summary -> summary.getPositionsList().stream()
+                        .map(position -> new PositionReport(
+                                position.getTopic(),
+                                position.getPartition(),
+                                position.getSource(),
+                                position.getOriginOffset(),
+                                position.getCommittedOffset(),
+                                TranslationState.valueOf(position.getState()),
+                                position.getMissingRecordCount(),
+                                position.getSource().equals(site)
+                                        ? Long.valueOf(0)
+                                        : summary.getAgeMsMap().get(position.getSource()),
+                                List.copyOf(position.getConflictSitesList()))))
+                .sorted(Comparator.comparing(PositionReport::topic).thenComparingInt(PositionReport::partition))
+                .toList();
+    }
+
+    /**
+     * Reports what moving the matching groups to this site now would do, and changes nothing.
+     *
+     * @param source the only site to move groups from, or null for all
+     */
+    public FailoverReport planFailover(NamePattern groups, @Nullable String source)
+            throws IOException, InterruptedException {
+        return assessFailover(groups, source, List.of(), Long.MAX_VALUE, new HashSet<>());
+    }
+
+    /**
+     * Waits until no matching group is pending or {@code timeout} has elapsed, and returns the last report. A conflict is
+     * resolved in favor of this site once the group is active here or has stopped at the sources.
+     *
+     * @param source the only site to move groups from, or null for all
+     * @param onProgress receives each earlier report
+     */
+    public FailoverReport runFailover(
+            NamePattern groups, @Nullable String source, Duration timeout, Consumer<FailoverReport> onProgress)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        List<String> groupsToResolve = List.of();
+        Set<String> answeredSites = new HashSet<>();
+        while (true) {
+            FailoverReport report =
+                    assessFailover(groups, source, groupsToResolve, getElapsedMs(startNanos), answeredSites);
+            if (!report.hasPendingGroups() || getElapsedMs(startNanos) >= timeout.toMillis()) {
+                return report;
+            }
+            onProgress.accept(report);
+            groupsToResolve = report.groups().stream()
+                    .filter(group -> group.state() == FailoverReport.State.CONFLICT
+                            && (group.activeSites().isEmpty()
+                                    || group.activeSites().contains(site)))
+                    .map(FailoverReport.Group::group)
+                    .toList();
+            // Reports are computed on the thread that translates positions.
+            Thread.sleep(MIN_POLL_INTERVAL_MS + report.groups().size() / 20);
+        }
+    }
+
+    /** Adds the sites that answer to {@code answeredSites}. */
+    private FailoverReport assessFailover(
+            NamePattern groups,
+            @Nullable String source,
+            List<String> groupsToResolve,
+            long elapsedMs,
+            Set<String> answeredSites)
+            throws IOException, InterruptedException {
+        long queryNanos = System.nanoTime();
+        PositionsResponse response = sendRequest(PositionsRequest.newBuilder()
+                .setGroupPattern(groups.toString())
+                .addAllResolveGroups(groupsToResolve)
+                .build());
+        if (source != null && (source.equals(site) || !response.getSitesList().contains(source))) {
+            throw new IllegalArgumentException("The source must be one of " + response.getSitesList() + " other than "
+                    + site + ", found '" + source + "'");
+        }
+        answeredSites.addAll(response.getCompleteSitesList());
+        return new FailoverAssessment(response, site, source, getElapsedMs(queryNanos), elapsedMs, answeredSites)
+                .createReport();
+    }
+
+    private PositionsResponse sendRequest(PositionsRequest request) throws IOException, InterruptedException {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            PositionsResponse response =
+                    PositionsResponse.parseFrom(MessageCompression.decompress(sendToAnyWorker(request.toByteArray())));
+            if (!response.getError().isEmpty()) {
+                throw new IOException(response.getError());
+            }
+            if (response.getCompleteSitesList().contains(site)) {
+                return response;
+            }
+            Thread.sleep(MIN_POLL_INTERVAL_MS);
+        }
+        throw new IOException("Some positions of site " + site + " have no running worker; see `sitemirror status`.");
+    }
+
+    private byte[] sendToAnyWorker(byte[] request) throws IOException, InterruptedException {
+        List<String> failures = new ArrayList<>();
+        for (HostPort worker : workers) {
+            try {
+                return Requests.send(transport, site, worker, Service.POSITIONS, request, REQUEST_TIMEOUT)
+                        .get();
+            } catch (ExecutionException e) {
+                failures.add(worker + ": " + e.getCause());
+            }
+        }
+        throw new IOException("No worker of site " + site + " answered: " + String.join("; ", failures));
+    }
+
+    private static long getElapsedMs(long startNanos) {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+}

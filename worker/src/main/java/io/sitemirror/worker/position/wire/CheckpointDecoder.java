@@ -1,0 +1,145 @@
+package io.sitemirror.worker.position.wire;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.PartitionMaps;
+import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.CheckpointCell;
+import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.proto.CheckpointGeneration;
+import io.sitemirror.worker.proto.CheckpointUpdate;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+
+/** Decodes and validates the {@link CheckpointUpdate}s of one connection. */
+public final class CheckpointDecoder {
+    private static final int MAX_TABLE_SIZE = 10_000_000;
+    private static final int MAX_TOPIC_NAME_LENGTH = 249;
+    private static final int MAX_SITE_COUNT = 256;
+
+    /** A checkpoint of {@code group} for a partition under its local name. */
+    public record Row(String group, TopicPartition partition, Checkpoint checkpoint) {}
+
+    private record Topic(String localName, Uuid id) {}
+
+    private static final class ReceivedPosition extends CheckpointCell {
+        final String group;
+        final TopicPartition partition;
+
+        ReceivedPosition(String group, TopicPartition partition, Checkpoint checkpoint) {
+            super(checkpoint);
+            this.group = group;
+            this.partition = partition;
+        }
+    }
+
+    private final List<ReceivedPosition> positions = new ArrayList<>();
+    private final List<String> groups = new ArrayList<>();
+    private final List<Topic> topics = new ArrayList<>();
+    private final List<Generation> generations = new ArrayList<>();
+    private final String localSite;
+    private final String peerSite;
+
+    public CheckpointDecoder(String localSite, String peerSite) {
+        this.localSite = localSite;
+        this.peerSite = peerSite;
+    }
+
+    /**
+     * Returns the rows of {@code update}.
+     *
+     * @throws IOException if the update is malformed, after which this decoder must not be used
+     */
+    public List<Row> decodeUpdate(CheckpointUpdate update) throws IOException {
+        extendTables(update);
+        try {
+            return decodeRows(update);
+        } catch (IndexOutOfBoundsException e) {
+            throw new IOException("Checkpoint update from " + peerSite + " has an invalid index: " + e.getMessage(), e);
+        }
+    }
+
+    private void extendTables(CheckpointUpdate update) throws IOException {
+        if (update.getReset()) {
+            Stream.of(positions, groups, topics, generations).forEach(List::clear);
+        }
+        checkField(
+                positions.size() + update.getDetailRowDeltasCount() + groups.size() + topics.size() + generations.size()
+                        <= MAX_TABLE_SIZE,
+                "table size");
+        for (int index = 0; index < update.getGroupsCount(); index++) {
+            checkField(update.getGroupsBytes(index).size() <= Short.MAX_VALUE, "group name length");
+            groups.add(update.getGroups(index));
+        }
+        for (CheckpointUpdate.Topic topic : update.getTopicsList()) {
+            checkField(
+                    Math.max(topic.getName().length(), topic.getOriginSite().length()) <= MAX_TOPIC_NAME_LENGTH,
+                    "topic name length");
+            String localName = new OriginPartition(topic.getOriginSite(), topic.getName(), 0)
+                    .toLocalPartition(localSite)
+                    .topic();
+            topics.add(new Topic(localName.intern(), TopicIds.fromProto(topic.getId())));
+        }
+        for (CheckpointGeneration generation : update.getGenerationsList()) {
+            checkField(
+                    generation.containsCounters(generation.getSite())
+                            && generation.getCountersCount() <= MAX_SITE_COUNT,
+                    "generation");
+            generations.add(Generation.fromProto(generation));
+        }
+    }
+
+    private List<Row> decodeRows(CheckpointUpdate update) throws IOException {
+        DeltaColumns columns = new DeltaColumns();
+        int[] detailRows = update.getDetailRowDeltasList().stream()
+                .mapToInt(columns.detailRow::decode)
+                .toArray();
+        int detailIndex = 0;
+        List<Row> rows = new ArrayList<>();
+        for (int rowIndex = 0; rowIndex < update.getOffsetDeltasCount(); rowIndex++) {
+            int index = columns.position.decode(update.getPositionIndexDeltas(rowIndex));
+            boolean isNew = index == positions.size();
+            long offset = update.getOffsetDeltas(rowIndex)
+                    + (isNew ? 0 : positions.get(index).getOffset());
+            checkField(offset >= 0, "offset");
+            if (detailIndex < detailRows.length && detailRows[detailIndex] == rowIndex) {
+                ReceivedPosition detailed = decodeDetails(update, detailIndex++, columns, offset);
+                if (isNew) {
+                    positions.add(detailed);
+                } else {
+                    positions.set(index, detailed);
+                }
+            }
+            ReceivedPosition position = positions.get(index);
+            position.setOffset(offset);
+            rows.add(new Row(position.group, position.partition, position.getCheckpoint()));
+        }
+        return rows;
+    }
+
+    private ReceivedPosition decodeDetails(CheckpointUpdate update, int index, DeltaColumns columns, long offset)
+            throws IOException {
+        Topic topic = topics.get(columns.topic.decode(update.getTopicIndexDeltas(index)));
+        int partition = columns.partition.decode(update.getPartitionDeltas(index));
+        checkField(partition >= 0, "partition");
+        checkField(update.getMetadata(index).length() <= Checkpoint.MAX_METADATA_LENGTH, "metadata length");
+        return new ReceivedPosition(
+                groups.get(columns.group.decode(update.getGroupIndexDeltas(index))),
+                PartitionMaps.internPartition(new TopicPartition(topic.localName(), partition)),
+                new Checkpoint(
+                        generations.get(columns.generation.decode(update.getGenerationIndexDeltas(index))),
+                        new OriginPosition(topic.id(), update.getLeaderEpochs(index), offset),
+                        update.getMetadata(index)));
+    }
+
+    private void checkField(boolean isValid, String field) throws IOException {
+        if (!isValid) {
+            throw new IOException("Checkpoint update from " + peerSite + " has an invalid " + field);
+        }
+    }
+}

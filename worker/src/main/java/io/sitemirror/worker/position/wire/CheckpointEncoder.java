@@ -1,0 +1,111 @@
+package io.sitemirror.worker.position.wire;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.CheckpointCell;
+import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.proto.CheckpointUpdate;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+
+/** Encodes the checkpoints of one connection as {@link CheckpointUpdate}s; {@link CheckpointDecoder} is its inverse. */
+public final class CheckpointEncoder {
+    private static final int MAX_ROWS_PER_UPDATE = 30_000;
+    private static final int MAX_TEXT_LENGTH_PER_UPDATE = 512 << 10;
+
+    /** The keys of {@code positions} combine the topic index and the partition. */
+    private record SentGroup(int index, Long2ObjectMap<SentPosition> positions) {}
+
+    private record TopicKey(String site, String name, Uuid id) {}
+
+    private static final class SentPosition extends CheckpointCell {
+        final int index;
+
+        SentPosition(int index, Checkpoint checkpoint) {
+            super(checkpoint);
+            this.index = index;
+        }
+    }
+
+    private final Map<String, SentGroup> groups = new HashMap<>();
+    private final Map<TopicKey, Integer> topics = new HashMap<>();
+    private final Map<Generation, Integer> generations = new HashMap<>();
+    private CheckpointUpdate.Builder update = CheckpointUpdate.newBuilder().setReset(true);
+    private DeltaColumns columns = new DeltaColumns();
+    private int textLength;
+    private int positionCount;
+
+    /** Returns the number of table entries, which only grows. */
+    public int getTableSize() {
+        return positionCount + topics.size() + generations.size();
+    }
+
+    public boolean isFull() {
+        return update.getOffsetDeltasCount() >= MAX_ROWS_PER_UPDATE || textLength >= MAX_TEXT_LENGTH_PER_UPDATE;
+    }
+
+    public void addCheckpoint(String group, OriginPartition partition, Checkpoint checkpoint) {
+        SentGroup sentGroup = findOrAddGroup(group);
+        int topicIndex = findOrAddTopic(new TopicKey(
+                partition.site(), partition.topic(), checkpoint.position().topicId()));
+        long key = ((long) topicIndex << Integer.SIZE) | partition.partition();
+        SentPosition sent = sentGroup.positions().get(key);
+        if (sent == null || !sent.equalsExceptOffset(checkpoint)) {
+            addDetails(sentGroup.index(), topicIndex, partition.partition(), checkpoint);
+        }
+        if (sent == null) {
+            sent = new SentPosition(positionCount++, checkpoint.withOffset(0));
+            sentGroup.positions().put(key, sent);
+        }
+        update.addPositionIndexDeltas(columns.position.encode(sent.index));
+        update.addOffsetDeltas(checkpoint.position().offset() - sent.getOffset());
+        sent.setCheckpoint(checkpoint);
+    }
+
+    /** Returns the rows that were added since the last call. */
+    public CheckpointUpdate.Builder finishUpdate() {
+        CheckpointUpdate.Builder finished = update;
+        update = CheckpointUpdate.newBuilder();
+        columns = new DeltaColumns();
+        textLength = 0;
+        return finished;
+    }
+
+    private SentGroup findOrAddGroup(String group) {
+        return groups.computeIfAbsent(group, name -> {
+            update.addGroups(name);
+            textLength += name.length();
+            return new SentGroup(groups.size(), new Long2ObjectOpenHashMap<>(1));
+        });
+    }
+
+    private int findOrAddTopic(TopicKey key) {
+        return topics.computeIfAbsent(key, topic -> {
+            update.addTopics(CheckpointUpdate.Topic.newBuilder()
+                    .setOriginSite(topic.site())
+                    .setName(topic.name())
+                    .setId(TopicIds.toProto(topic.id())));
+            textLength += topic.name().length();
+            return topics.size();
+        });
+    }
+
+    private void addDetails(int groupIndex, int topicIndex, int partition, Checkpoint checkpoint) {
+        int generationIndex = generations.computeIfAbsent(checkpoint.generation(), generation -> {
+            update.addGenerations(generation.toProto());
+            return generations.size();
+        });
+        textLength += checkpoint.metadata().length();
+        update.addDetailRowDeltas(columns.detailRow.encode(update.getOffsetDeltasCount()))
+                .addGroupIndexDeltas(columns.group.encode(groupIndex))
+                .addTopicIndexDeltas(columns.topic.encode(topicIndex))
+                .addPartitionDeltas(columns.partition.encode(partition))
+                .addGenerationIndexDeltas(columns.generation.encode(generationIndex))
+                .addLeaderEpochs(checkpoint.position().leaderEpoch())
+                .addMetadata(checkpoint.metadata());
+    }
+}

@@ -1,0 +1,114 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.position.session.ShardId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Checkpoints that their own site has lost or cannot send. */
+class CheckpointRelayTest extends PositionScenario {
+    @Test
+    void rebuiltSiteRegainsThePositionOfAnIdleGroup() {
+        rebuildNorth();
+        assertPositions(100, 100, 100);
+
+        commitAndWait(north, 110);
+        assertPositions(110, 110, 110);
+        mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
+    }
+
+    @Test
+    void rebuiltSiteRegainsARewindThatOnlyOneSiteReceived() {
+        mesh.cutLink(north, east);
+        commitAndWait(north, 10);
+        north.stopSite();
+        mesh.network.healAll();
+
+        rebuildNorth();
+        mesh.restoreAll();
+        mesh.advanceSeconds(6);
+
+        assertPositions(10, 10, 10);
+    }
+
+    @Test
+    void requestOfARebuiltSiteSurvivesATakeover() {
+        mesh.isolateSite(north);
+        rebuildNorth();
+        assertPositions(-1, 100, 100);
+
+        north.killWorkers();
+        mesh.restoreAll();
+        mesh.advanceSeconds(6);
+
+        assertPositions(100, 100, 100);
+    }
+
+    @Test
+    void regainedPositionExpiresLikeTheCommitThatItReplaces() {
+        rebuildNorth();
+        List<Long> refreshedOffsets = new ArrayList<>();
+        north.coordinator.listener = (commit, recordOffset, replacesOffset) -> refreshedOffsets.add(commit.offset());
+        north.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(1)));
+        mesh.advanceSeconds(60);
+        assertThat(refreshedOffsets).isEmpty();
+        assertPositions(100, 100, 100);
+
+        north.coordinator.commitOffset(GROUP, north.getPartition(ORIGIN), null);
+        mesh.advanceSeconds(3);
+        assertPositions(-1, 100, 100);
+    }
+
+    @Test
+    void restartedSiteDoesNotRegainADeletedPosition() {
+        north.stopSite();
+        north.coordinator.commitOffset(GROUP, north.getPartition(ORIGIN), null);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(6);
+
+        assertPositions(-1, 100, 100);
+    }
+
+    @Test
+    void darkSitesCheckpointsReachASiteThatWasCutOff() {
+        mesh.isolateSite(harbor);
+        north.commitPosition("created", ORIGIN, 40);
+        commitAndWait(north, 10);
+        mesh.advanceSeconds(4);
+        mesh.restoreAll();
+        mesh.isolateSite(north);
+
+        mesh.advanceSeconds(10);
+
+        assertThat(harbor.fetchPosition("created", ORIGIN)).isEqualTo(40);
+        assertPositions(10, 10, 10);
+    }
+
+    @Test
+    void outdatedCheckpointOfADarkSiteReplacesNoLaterOne() {
+        mesh.cutLink(north, harbor);
+        commitAndWait(north, 200);
+        north.stopSite();
+
+        // New workers do not know which of the two sites lost North first, so both forward its checkpoints.
+        for (SimulatedSite site : List.of(east, harbor)) {
+            site.killWorkers();
+            site.restoreWorkers();
+        }
+        mesh.advanceSeconds(12);
+
+        assertPositions(200, 200, 200);
+    }
+
+    private void rebuildNorth() {
+        north.stopSite();
+        north.coordinator.truncateLog(GROUP, 0);
+        north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(0);
+        north.restoreWorkers();
+        mesh.advanceSeconds(6);
+    }
+}

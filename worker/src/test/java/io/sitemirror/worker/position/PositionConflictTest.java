@@ -1,0 +1,66 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.testing.TestConfigs;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A group that commits at more than one site. */
+class PositionConflictTest extends PositionScenario {
+    @Test
+    void activeGroupKeepsItsOwnPositionsAndGetsThoseOfOtherTopics() {
+        east.joinGroup(GROUP, List.of("east"));
+        east.commitPosition(GROUP, "east", 7);
+        mesh.advanceSeconds(10);
+        north.commitPosition(GROUP, "east", 50);
+        commitAndWait(north, 200);
+
+        assertPositions(200, 200, 200);
+        assertThat(east.fetchPosition(GROUP, "east")).isEqualTo(7);
+    }
+
+    @Test
+    void abortsWhenALocalCommitPrecedesTheTranslation() {
+        east.coordinator.beforeTranslation = () -> east.commitPosition(GROUP, ORIGIN, 3);
+
+        commitAndWait(north, 200);
+
+        assertPositions(200, 3, 3);
+    }
+
+    @Test
+    void reportsIndependentConsumersUntilFailoverResolvesTheConflict() {
+        startConflict();
+        mesh.sites.forEach(SimulatedSite::killWorkers);
+        mesh.restoreAll();
+        mesh.advanceSeconds(20);
+        commitAndWait(north, 600);
+
+        assertPositions(600, 203, 203);
+        assertThat(harbor.getProblemKinds()).containsExactly("position_conflict");
+        north.resolveConflicts(GROUP);
+        mesh.advanceSeconds(2);
+        assertPositions(600, 600, 600);
+        mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
+    }
+
+    @Test
+    void configuredOwnerWinsAConflictButNotALaterMove() {
+        startConflict();
+        mesh.config.set(TestConfigs.createThreeSites("groups: {owners: [{pattern: billing, site: north}]}"));
+        mesh.advanceSeconds(10);
+
+        assertPositions(503, 503, 503);
+        assertThat(harbor.getProblemKinds()).isEmpty();
+        commitAndWait(harbor, 700);
+        assertPositions(700, 700, 700);
+    }
+
+    private void startConflict() {
+        for (int round = 1; round <= 3; round++) {
+            east.commitPosition(GROUP, ORIGIN, 200 + round);
+            commitAndWait(north, 500 + round);
+        }
+    }
+}

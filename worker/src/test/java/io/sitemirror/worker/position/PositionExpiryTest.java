@@ -1,0 +1,69 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Offsets that a group coordinator expires, at the source or at a target. */
+class PositionExpiryTest extends PositionScenario {
+    @Test
+    void rewritesAnExpiredTranslationWhileTheSourceIsDark() {
+        north.stopSite();
+        removeAndWait(east);
+
+        assertPositions(100, 100, 100);
+    }
+
+    @Test
+    void positionWithoutAnOffsetWaitsUntilItsTopicIsConfirmed() {
+        east.setCatalogCurrent(false);
+        east.commitPosition("other", ORIGIN, 30);
+        removeAndWait(east);
+        assertPositions(100, -1, 100);
+        assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(-1);
+
+        east.setCatalogCurrent(true);
+        mesh.advanceSeconds(2);
+
+        assertPositions(100, 100, 100);
+        assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(30);
+    }
+
+    @Test
+    void refreshesTranslationsWithinTheRetention() {
+        List<Long> refreshedOffsets = new ArrayList<>();
+        east.coordinator.listener = (commit, recordOffset, replacesOffset) -> refreshedOffsets.add(commit.offset());
+        east.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(1)));
+        north.stopSite();
+        mesh.advanceSeconds(60);
+
+        assertThat(refreshedOffsets).hasSize(3).containsOnly(100 + east.getShift(ORIGIN));
+    }
+
+    @Test
+    void expiryAtTheSourceDeletesNothingButLetsTranslationsExpire() {
+        removeAndWait(north);
+        assertPositions(-1, 100, 100);
+        removeAndWait(east);
+        assertPositions(-1, -1, 100);
+        commitAndWait(north, 1);
+        assertPositions(1, 1, 1);
+    }
+
+    @Test
+    void idlePositionOfAMovedGroupOutlivesItsExpiryAtTheFirstSite() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        removeAndWait(north);
+        removeAndWait(harbor);
+
+        assertPositions(100, 100, 100);
+    }
+
+    private void removeAndWait(SimulatedSite site) {
+        site.coordinator.commitOffset(GROUP, site.getPartition(ORIGIN), null);
+        mesh.advanceSeconds(2);
+    }
+}

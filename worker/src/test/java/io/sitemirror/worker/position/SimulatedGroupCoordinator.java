@@ -1,0 +1,232 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.group.CoordinatorRecords;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.kafka.group.GroupRecordDecoder;
+import io.sitemirror.worker.kafka.group.GroupWriter;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.testing.SimulatedCluster;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/** The group coordinators of one simulated cluster. They materialize offsets from the log, as brokers do. */
+final class SimulatedGroupCoordinator {
+    /** Observes each translation when it takes effect. */
+    interface TranslationListener {
+        void onTranslation(GroupRecord.OffsetCommit commit, long recordOffset, boolean replacesOffset);
+    }
+
+    private static final long FIRST_APPLICATION_PRODUCER_ID = 1_000_000;
+
+    private record Key(String group, TopicPartition partition) {}
+
+    private record Entry(GroupRecord.OffsetCommit commit, long recordOffset) {}
+
+    final Set<String> unauthorizedGroups = new HashSet<>();
+    TranslationListener listener = (commit, recordOffset, replacesOffset) -> {};
+    Runnable beforeTranslation = () -> {};
+
+    /** The coordinators handle one TxnOffsetCommit request at a time, and each takes this long. */
+    Duration serviceTime = Duration.ZERO;
+
+    private long busyUntilNanos = Long.MIN_VALUE;
+
+    private final Map<Key, Entry> offsets = new HashMap<>();
+    private final Map<Long, Map<Key, Entry>> openTransactions = new HashMap<>();
+    private final Set<ProducerIdentity> pendingVerifications = new HashSet<>();
+    private final SimulatedCluster cluster;
+    private final Scheduler clock;
+    private final long[] readOffsets;
+    private long nextProducerId = FIRST_APPLICATION_PRODUCER_ID;
+
+    SimulatedGroupCoordinator(SimulatedCluster cluster, Scheduler clock, int shardCount) {
+        this.cluster = cluster;
+        this.clock = clock;
+        readOffsets = new long[shardCount];
+        Stream.of(GroupRecord.TOPIC, ShardId.STATE_TOPIC, ClampedPosition.TOPIC)
+                .forEach(topic -> cluster.createTopic(topic, shardCount));
+    }
+
+    SimulatedLog getLog(String topic, String group) {
+        return cluster.getLog(new TopicPartition(topic, ClampedPosition.getGroupPartition(group, readOffsets.length)));
+    }
+
+    /** Commits as an application; null removes the offset. */
+    void commitOffset(String group, TopicPartition partition, @Nullable OffsetAndMetadata offset) {
+        getLog(GroupRecord.TOPIC, group).appendRecords(List.of(createCommit(group, partition, offset)));
+    }
+
+    /** Commits in an application's transaction, and returns the function that commits or aborts it. */
+    Consumer<Boolean> commitInTransaction(String group, TopicPartition partition, OffsetAndMetadata offset) {
+        ProducerIdentity producer = new ProducerIdentity("application", nextProducerId++, (short) 0);
+        SimulatedLog log = getLog(GroupRecord.TOPIC, group);
+        log.appendTransactionalRecords(producer, List.of(createCommit(group, partition, offset)));
+        return commit -> log.appendMarker(producer, commit);
+    }
+
+    /** Completes a rebalance, and returns the offset of its record. */
+    long setSubscribedTopics(String group, List<String> topics) {
+        return getLog(GroupRecord.TOPIC, group)
+                .appendRecords(List.of(CoordinatorRecords.createClassicGroup(group, topics, 3)));
+    }
+
+    GroupRecord.@Nullable OffsetCommit fetchOffset(String group, TopicPartition partition) {
+        readLogs();
+        Entry entry = offsets.get(new Key(group, partition));
+        return entry == null ? null : entry.commit();
+    }
+
+    boolean isStable(String group) {
+        readLogs();
+        return openTransactions.values().stream()
+                .flatMap(entries -> entries.keySet().stream())
+                .noneMatch(key -> key.group().equals(group));
+    }
+
+    void truncateLog(String group, long offset) {
+        getLog(GroupRecord.TOPIC, group).truncate(offset);
+        offsets.clear();
+        openTransactions.clear();
+        Arrays.fill(readOffsets, 0);
+    }
+
+    void readLogs() {
+        for (int index = 0; index < readOffsets.length; index++) {
+            SimulatedLog log = cluster.getLog(new TopicPartition(GroupRecord.TOPIC, index));
+            log.getBatches(readOffsets[index], Integer.MAX_VALUE).forEach(this::applyBatch);
+            readOffsets[index] = log.getEndOffset();
+        }
+    }
+
+    GroupWriter createWriter(Scheduler process) {
+        return new GroupWriter() {
+            @Override
+            public void refreshCoordinator(String routingGroup) {
+                // The model has no routing.
+            }
+
+            @Override
+            public void commitOffsets(
+                    ProducerIdentity producer,
+                    String routingGroup,
+                    String group,
+                    Map<TopicPartition, OffsetAndMetadata> commits,
+                    Consumer<Map<TopicPartition, KafkaException>> onResult,
+                    Consumer<KafkaException> onFailure) {
+                readLogs();
+                boolean verified = openTransactions.containsKey(producer.producerId());
+                if (!verified && !pendingVerifications.add(producer)) {
+                    process.execute(() -> onFailure.accept(new KafkaException("Another verification is pending")));
+                    return;
+                }
+                busyUntilNanos = Math.max(busyUntilNanos, clock.getNanoTime()) + serviceTime.toNanos();
+                process.schedule(
+                        Duration.ofNanos(busyUntilNanos - clock.getNanoTime()),
+                        () -> cluster.sendRequest(
+                                process,
+                                () -> appendTranslations(producer, group, commits),
+                                cluster.delayByReplication(process, onResult),
+                                onFailure));
+            }
+
+            @Override
+            public boolean hasIdleConnection(String routingGroup) {
+                return busyUntilNanos <= clock.getNanoTime();
+            }
+
+            @Override
+            public void appendRecords(
+                    ProducerIdentity producer,
+                    TopicPartition partition,
+                    int baseSequence,
+                    List<KeyValue> records,
+                    Consumer<AppendResult> onSuccess,
+                    Consumer<KafkaException> onFailure) {
+                List<LogRecord> batch = records.stream()
+                        .map(record -> new LogRecord(
+                                0,
+                                0,
+                                ByteBuffer.wrap(record.key()),
+                                record.value() == null ? null : ByteBuffer.wrap(record.value()),
+                                new Header[0]))
+                        .toList();
+                cluster.sendRequest(
+                        process,
+                        () -> cluster.getLog(partition).appendTransactionalRecords(producer, batch),
+                        cluster.delayByReplication(
+                                process,
+                                offset -> onSuccess.accept(new AppendResult(offset, baseSequence + batch.size()))),
+                        onFailure);
+            }
+        };
+    }
+
+    private Map<TopicPartition, KafkaException> appendTranslations(
+            ProducerIdentity producer, String group, Map<TopicPartition, OffsetAndMetadata> commits) {
+        pendingVerifications.remove(producer);
+        if (unauthorizedGroups.contains(group)) {
+            return commits.keySet().stream()
+                    .collect(Collectors.toMap(
+                            partition -> partition, partition -> new GroupAuthorizationException(group)));
+        }
+        beforeTranslation.run();
+        getLog(GroupRecord.TOPIC, group)
+                .appendTransactionalRecords(
+                        producer,
+                        commits.entrySet().stream()
+                                .map(entry -> createCommit(group, entry.getKey(), entry.getValue()))
+                                .toList());
+        return Map.of();
+    }
+
+    private LogRecord createCommit(String group, TopicPartition partition, @Nullable OffsetAndMetadata offset) {
+        return CoordinatorRecords.createCommit(group, partition, offset, 4, clock.getCurrentTimeMillis());
+    }
+
+    private void applyBatch(LogBatch batch) {
+        Map<Key, Entry> ended = batch.isMarker() ? openTransactions.remove(batch.producerId()) : null;
+        if (ended != null && batch.kind() == LogBatch.Kind.COMMIT_MARKER) {
+            ended.forEach((key, entry) -> {
+                Entry previous = offsets.get(key);
+                if (previous == null || previous.recordOffset() < entry.recordOffset()) {
+                    offsets.put(key, entry);
+                    if (batch.producerId() < FIRST_APPLICATION_PRODUCER_ID) {
+                        listener.onTranslation(entry.commit(), entry.recordOffset(), previous != null);
+                    }
+                }
+            });
+        }
+        for (LogRecord record : batch.readRecords()) {
+            GroupRecord content = GroupRecordDecoder.decode(record.key(), record.value());
+            if (content instanceof GroupRecord.OffsetCommit commit) {
+                Map<Key, Entry> entries = batch.kind() == LogBatch.Kind.TRANSACTIONAL
+                        ? openTransactions.computeIfAbsent(batch.producerId(), id -> new HashMap<>())
+                        : offsets;
+                entries.put(new Key(commit.group(), commit.partition()), new Entry(commit, record.offset()));
+            } else if (content instanceof GroupRecord.OffsetRemoval removal) {
+                offsets.remove(new Key(removal.group(), removal.partition()));
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The lifetime of a position that is ahead of the local copy. */
+class UnclampedPositionTest extends PositionScenario {
+    @Test
+    void keepsTheUnclampedPositionUntilTheGroupPassesIt() {
+        harbor.setEndOffset(ORIGIN, 200);
+        commitAndWait(north, 500);
+        harbor.setEndOffset(ORIGIN, 300);
+        mesh.advanceSeconds(2);
+
+        assertThat(harbor.getStatus(ORIGIN))
+                .anyMatch(status -> status.clampedPositionCount() == 1 && status.groupCount() == 1);
+        commitAndWait(harbor, 300);
+
+        assertPositions(500, 500, 300);
+        harbor.setEndOffset(ORIGIN, 1_000);
+        commitAndWait(harbor, 400);
+        assertThat(readClampedPosition().unclamped().offset()).isEqualTo(500);
+        assertThat(readClampedPosition().committedOffset()).isEqualTo(400 + harbor.getShift(ORIGIN));
+        commitAndWait(harbor, 500);
+        assertThat(readClampedPosition()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void discardsTheUnclampedPositionAfterARewindAtAnySite(int siteIndex) {
+        harbor.setEndOffset(ORIGIN, 200);
+        commitAndWait(north, 500);
+        harbor.joinGroup(GROUP, List.of(ORIGIN));
+        assertThat(readClampedPosition()).isNotNull();
+
+        commitAndWait(mesh.sites.get(siteIndex), 150);
+
+        assertThat(readClampedPosition()).isNull();
+    }
+
+    @Test
+    void discardsTheUnclampedPositionAfterAResetBetweenItAndTheClamp() {
+        harbor.setEndOffset(ORIGIN, 200);
+        commitAndWait(north, 500);
+        harbor.setEndOffset(ORIGIN, 400);
+        harbor.coordinator.commitOffset(
+                GROUP, harbor.getPartition(ORIGIN), new OffsetAndMetadata(300 + harbor.getShift(ORIGIN)));
+        mesh.advanceSeconds(10);
+
+        assertThat(readClampedPosition()).isNull();
+        assertPositions(300, 300, 300);
+    }
+
+    private @Nullable ClampedPosition readClampedPosition() {
+        List<LogRecord> records =
+                harbor.coordinator.getLog(ClampedPosition.TOPIC, GROUP).getRecordHistory();
+        ByteBuffer value = records.get(records.size() - 1).value();
+        return value == null
+                ? null
+                : ClampedPosition.decodeValue(
+                        ByteString.copyFrom(value.duplicate()).toByteArray());
+    }
+}
