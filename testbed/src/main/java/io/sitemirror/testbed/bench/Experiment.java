@@ -75,9 +75,13 @@ public final class Experiment {
         Progress progress = createProgress(options);
         Path directory = options.directory == null ? Files.createTempDirectory("sitemirror-") : options.directory;
         progress.printStep("Starting north, east and harbor; logs are in " + directory);
+        options.load.setTopicConfig(SmallIndexes.TOPIC_CONFIG);
         Report report;
         try (Testbed testbed = Testbed.start(options.createTestbedOptions(directory, profile))) {
             testbed.setLinkShape(Testbed.HARBOR, options.adjustLinkShape(testbed.getLinkShape(Testbed.HARBOR)));
+            for (String site : Testbed.SITES) {
+                SmallIndexes.applyToNewTopics(testbed.getBootstrapServers(site));
+            }
             report = new Experiment(options, testbed.getBootstrapServers(), testbed, progress).runScenario(scenario);
         }
         if (options.directory == null && report.isSuccessful()) {

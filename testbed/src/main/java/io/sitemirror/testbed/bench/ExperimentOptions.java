@@ -74,6 +74,13 @@ public final class ExperimentOptions {
     String workerYaml = "";
 
     @Option(
+            names = "--worker-build",
+            paramLabel = "DIRECTORY",
+            description = "Run the workers of another built checkout.")
+    @Nullable
+    Path workerBuild;
+
+    @Option(
             names = "--worker-jvm-option",
             paramLabel = "OPTION",
             description = "JVM option for every worker, such as a profiler. Repeatable.")
@@ -150,6 +157,9 @@ public final class ExperimentOptions {
         }
         brokerProperties.forEach(builder::brokerProperty);
         workerJvmOptions.forEach(option -> builder.jvmOption(Role.WORKER, option));
+        if (workerBuild != null) {
+            builder.workerBuild(workerBuild);
+        }
         if (checkpointTaskCount != null) {
             builder.checkpointTaskCount(checkpointTaskCount);
         }

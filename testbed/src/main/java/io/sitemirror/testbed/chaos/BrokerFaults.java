@@ -1,5 +1,7 @@
 package io.sitemirror.testbed.chaos;
 
+import io.sitemirror.testbed.checker.FailureScope;
+import io.sitemirror.testbed.checker.HistoryChecker;
 import io.sitemirror.testbed.checker.OutageLog;
 import io.sitemirror.testbed.launcher.Role;
 import java.nio.file.Path;
@@ -50,7 +52,7 @@ final class BrokerFaults implements AutoCloseable {
     }
 
     private void restartBroker(int broker, Runnable beforeStart) throws InterruptedException {
-        beginFailover("SIGKILL to broker " + broker);
+        beginFailover("SIGKILL to", broker);
         context.testbed.killBroker(context.site, broker);
         cluster.waitUntilFenced(broker);
         endFailover();
@@ -60,7 +62,7 @@ final class BrokerFaults implements AutoCloseable {
     }
 
     private void pauseBroker(int broker) throws InterruptedException {
-        beginFailover("SIGSTOP to broker " + broker);
+        beginFailover("SIGSTOP to", broker);
         context.testbed.pauseBroker(context.site, broker);
         if (context.random.nextInt(4) == 0) {
             context.waitRandomTime(1_000, MAX_SHORT_PAUSE_MS);
@@ -87,7 +89,7 @@ final class BrokerFaults implements AutoCloseable {
             // producers.
             context.waitRandomTime(3_000, 5_000);
         }
-        beginFailover("filling the disk of broker " + broker);
+        beginFailover("filling the disk of", broker);
         disks.removeFreeSpace(directory);
         int deadlineMs = context.experiment.getTimeMs() + FULL_DISK_EXIT_TIMEOUT_MS;
         context.waitUntil("the broker exits", () -> !isRunning(broker) || context.experiment.getTimeMs() > deadlineMs);
@@ -106,9 +108,15 @@ final class BrokerFaults implements AutoCloseable {
         context.printStep("broker " + broker + " leads its partitions again");
     }
 
-    private void beginFailover(String step) {
-        context.printStep(step);
-        context.beginOutage(OutageLog.Kind.BROKER);
+    private void beginFailover(String action, int broker) throws InterruptedException {
+        HistoryChecker checker = context.experiment.getChecker();
+        int site = checker.getSites().indexOf(context.site);
+        // The failover of a broker with a full disk has begun before it is killed.
+        if (checker.getOutages().getBeginMs(OutageLog.Kind.BROKER, site) == OutageLog.NEVER) {
+            FailureScope scope = context.experiment.getWorkload().describeBroker(site, broker);
+            checker.beginFailover(scope, context.experiment.getTimeMs());
+        }
+        context.printStep(action + " broker " + broker);
     }
 
     private void endFailover() {

@@ -25,7 +25,7 @@ enum FaultKind {
     DARK_SITE(Scope.SITE),
     ISOLATED_START(Scope.SITE);
 
-    /** What a fault acts on. Every scope except {@code WORKERS} causes an outage, which suspends P5. */
+    /** What a fault acts on. Every scope except {@code WORKERS} causes an outage, of which the checker is told. */
     enum Scope {
         WORKERS,
         BROKER,

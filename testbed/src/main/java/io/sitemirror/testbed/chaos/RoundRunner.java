@@ -2,7 +2,6 @@ package io.sitemirror.testbed.chaos;
 
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.checker.HistoryChecker;
-import io.sitemirror.testbed.checker.OutageLog;
 import io.sitemirror.testbed.launcher.Testbed;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
-import java.util.stream.IntStream;
 
 /**
  * Injects the faults of one round at a time. The sites' worker faults start together, a few seconds after the previous ones have all
@@ -73,12 +71,7 @@ final class RoundRunner {
         Testbed.SITES.forEach(site -> WorkerFaults.requireRunningWorkers(experiment.getTestbed(), site));
         int endMs = experiment.getTimeMs();
         int convergenceMs = experiment.waitUntilCopiesAreCurrent() - endMs;
-        OutageLog outages = experiment.getChecker().getOutages();
-        int connectedSinceMs = IntStream.range(
-                        1, experiment.getChecker().getSites().size())
-                .map(site -> outages.getConnectedSinceMs(0, site))
-                .max()
-                .orElseThrow();
+        int connectedSinceMs = experiment.getChecker().getOutages().getLastEndMs();
         experiment.runFor(Duration.ofMillis((long) connectedSinceMs + MIN_OUTAGE_INTERVAL_MS - experiment.getTimeMs()));
         return convergenceMs;
     }

@@ -17,6 +17,7 @@ public final class GroupHistory {
     private static final int FIRST_OBSERVATION_DELAY_MS = 600;
     private static final int MIN_OBSERVATION_INTERVAL_MS = 300;
     private static final int MAX_OBSERVATION_INTERVAL_MS = 1_000;
+    private static final int PRECISE_OBSERVATION_INTERVAL_MS = 200;
     private static final int IDLE_OBSERVATION_INTERVAL_MS = 6_000;
 
     /** An observation just below the bound of P5 keeps the interval between observations from causing a violation. */
@@ -27,6 +28,7 @@ public final class GroupHistory {
     private final List<PartitionHistory> partitions;
     private final PositionHistory[] positions;
     private final int[] receivedCounts;
+    private final AtomicIntegerArray coordinatorReturnsMs;
     private final AtomicIntegerArray nextObservationsMs;
     private volatile int site;
     private MoveStatistics lastMove = new MoveStatistics();
@@ -39,9 +41,10 @@ public final class GroupHistory {
         this.site = site;
         this.partitions = List.copyOf(partitions);
         positions = partitions.stream()
-                .map(partition -> new PositionHistory(run, groupId, partition))
+                .map(partition -> new PositionHistory(run, this, partition))
                 .toArray(PositionHistory[]::new);
         receivedCounts = new int[positions.length];
+        coordinatorReturnsMs = new AtomicIntegerArray(run.sites.size());
         nextObservationsMs = new AtomicIntegerArray(run.sites.size());
         for (int target = 0; target < run.sites.size(); target++) {
             nextObservationsMs.set(target, OutageLog.NEVER);
@@ -92,6 +95,12 @@ public final class GroupHistory {
         }
     }
 
+    /** Records the first answer of the group's coordinator after an outage of {@code returnedSite}. */
+    public void recordCoordinatorReturn(int returnedSite, int nowMs) {
+        coordinatorReturnsMs.set(returnedSite, nowMs);
+        scheduleObservations(nowMs);
+    }
+
     /** Returns whether the positions at {@code target} should be fetched. */
     public boolean isObservationDue(int target, int nowMs) {
         return target != site && nextObservationsMs.get(target) <= nowMs;
@@ -102,7 +111,7 @@ public final class GroupHistory {
         if (target == site) {
             return;
         }
-        int connectedSinceMs = run.outages.getConnectedSinceMs(site, target);
+        int connectedSinceMs = getConnectedSinceMs(target);
         for (int index = 0; index < positions.length; index++) {
             positions[index].recordObservation(target, offsets[index], connectedSinceMs, nowMs);
         }
@@ -119,6 +128,7 @@ public final class GroupHistory {
                         recent && position.isOnlyLastCommitPending(target)
                                 ? MIN_OBSERVATION_INTERVAL_MS
                                 : MAX_OBSERVATION_INTERVAL_MS);
+                intervalMs = run.preciseAge ? Math.min(intervalMs, PRECISE_OBSERVATION_INTERVAL_MS) : intervalMs;
                 int remainingMs = LAST_OBSERVATION_AGE_MS - position.getAgeMs(target, connectedSinceMs, nowMs);
                 intervalMs = remainingMs > 0 ? Math.min(intervalMs, remainingMs) : intervalMs;
             }
@@ -180,10 +190,16 @@ public final class GroupHistory {
             reportSkip(index, countUnreceived(index), nowMs);
             for (int target = 0; target < run.sites.size(); target++) {
                 if (target != site) {
-                    positions[index].finish(target, run.outages.getConnectedSinceMs(site, target), nowMs);
+                    positions[index].finish(target, getConnectedSinceMs(target), nowMs);
                 }
             }
         }
+    }
+
+    private int getConnectedSinceMs(int target) {
+        return Math.max(
+                run.outages.getConnectedSinceMs(site, coordinatorReturnsMs.get(site)),
+                run.outages.getConnectedSinceMs(target, coordinatorReturnsMs.get(target)));
     }
 
     private int countPending(int target) {

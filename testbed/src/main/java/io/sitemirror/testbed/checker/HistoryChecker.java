@@ -81,8 +81,18 @@ public final class HistoryChecker {
         return run.getDuplicateCounter(isolation).sum();
     }
 
+    /** Fetches a stale position every 0.2 s instead of every 0.3 to 1 s, so that its age is overstated less. */
+    public void enablePreciseAge() {
+        run.preciseAge = true;
+    }
+
     public MeasurementWindow startWindow() {
-        MeasurementWindow window = new MeasurementWindow(run, partitions.size());
+        return startWindow(null);
+    }
+
+    /** Starts a window that also measures the positions outside the scope of {@code failure} separately. */
+    public MeasurementWindow startWindow(@Nullable FailureScope failure) {
+        MeasurementWindow window = new MeasurementWindow(run, partitions.size(), failure);
         run.windows.add(window);
         return window;
     }
@@ -92,7 +102,16 @@ public final class HistoryChecker {
         run.outages.begin(kind, site, nowMs);
     }
 
+    /** Records an outage of kind {@code BROKER}, whose duration extends P5 for the positions in {@code scope}. */
+    public void beginFailover(FailureScope scope, int beginMs) {
+        run.outages.begin(OutageLog.Kind.BROKER, scope.site(), beginMs);
+        run.failovers.begin(scope, beginMs);
+    }
+
     public void endOutage(OutageLog.Kind kind, int site, int nowMs) {
+        if (kind == OutageLog.Kind.BROKER) {
+            run.failovers.end(site, nowMs);
+        }
         markDelayedRecords(site);
         run.outages.end(kind, site, nowMs);
         groups.forEach(group -> group.scheduleObservations(nowMs));

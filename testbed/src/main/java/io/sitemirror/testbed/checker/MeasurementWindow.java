@@ -1,15 +1,19 @@
 package io.sitemirror.testbed.checker;
 
 import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
+import org.jspecify.annotations.Nullable;
 
 /** Lag and checkpoint statistics from {@link HistoryChecker#startWindow} until {@link #stop}. */
 public final class MeasurementWindow {
     private static final int SIGNIFICANT_DIGITS = 3;
+    private static final int DELAYED_AGE_MS = HistoryChecker.MAX_CHECKPOINT_AGE_MS / 2;
 
     private final RunState run;
     private final int siteCount;
@@ -18,10 +22,14 @@ public final class MeasurementWindow {
     private final Histogram commitAgesMs = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
     private final LongAccumulator maxPositionAgeMs = new LongAccumulator(Math::max, 0);
     private final LongAccumulator maxLateClampDistance = new LongAccumulator(Math::max, 0);
+    private final LongAccumulator maxUnaffectedAgeMs = new LongAccumulator(Math::max, 0);
+    private final Set<GroupHistory> delayedGroups = ConcurrentHashMap.newKeySet();
+    private final @Nullable FailureScope failure;
     private int maxTranslationError;
     private String maxTranslationErrorPosition = "";
 
-    MeasurementWindow(RunState run, int partitionCount) {
+    MeasurementWindow(RunState run, int partitionCount, @Nullable FailureScope failure) {
+        this.failure = failure;
         this.run = run;
         siteCount = run.sites.size();
         copyLagsMs = new Histogram[siteCount * siteCount];
@@ -48,9 +56,19 @@ public final class MeasurementWindow {
         return Math.min(getPercentile(commitAgesMs, percentile), (double) getMaxCheckpointAgeMs());
     }
 
-    /** Returns the highest age of any position, including those that have not arrived. */
+    /** Returns the highest age of any position, including those that have not arrived. No failover is deducted. */
     public long getMaxCheckpointAgeMs() {
         return maxPositionAgeMs.get();
+    }
+
+    /** Returns the highest age of the positions outside the scope of the window's failure. */
+    public long getMaxUnaffectedCheckpointAgeMs() {
+        return maxUnaffectedAgeMs.get();
+    }
+
+    /** Returns how many groups had a position older than half the bound of P5. */
+    public int getDelayedGroupCount() {
+        return delayedGroups.size();
     }
 
     public synchronized long getMaxTranslationError() {
@@ -81,11 +99,17 @@ public final class MeasurementWindow {
 
     void recordCommitAge(int ageMs) {
         commitAgesMs.recordValue(ageMs);
-        recordPositionAge(ageMs);
     }
 
-    void recordPositionAge(int ageMs) {
+    void recordPositionAge(GroupHistory group, PartitionHistory partition, int target, int ageMs) {
         maxPositionAgeMs.accumulate(ageMs);
+        if (ageMs > maxUnaffectedAgeMs.get()
+                && (failure == null || !failure.affectsPosition(group, partition, target))) {
+            maxUnaffectedAgeMs.accumulate(ageMs);
+        }
+        if (ageMs > DELAYED_AGE_MS) {
+            delayedGroups.add(group);
+        }
     }
 
     synchronized void recordTranslationError(int recordCount, Supplier<String> position) {

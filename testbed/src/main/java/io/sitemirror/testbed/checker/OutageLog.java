@@ -2,6 +2,7 @@ package io.sitemirror.testbed.checker;
 
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -18,7 +19,7 @@ public final class OutageLog {
         SITE,
         /** The group coordinators of a restarted site, while they load their logs. Producers are unaffected. */
         COORDINATOR,
-        /** One broker, until others lead its partitions. Clients keep writing, committing and reading. */
+        /** One broker, until others lead its partitions. Writes wait; {@link FailoverLog} applies to positions. */
         BROKER
     }
 
@@ -37,12 +38,7 @@ public final class OutageLog {
 
     synchronized void begin(Kind kind, int site, int nowMs) {
         if (getEndMs(kind, site) != NEVER) {
-            int previousEndMs = outagesByKind.values().stream()
-                    .flatMap(Arrays::stream)
-                    .mapToInt(Outage::endMs)
-                    .max()
-                    .orElse(0);
-            getOutages(kind)[site] = new Outage(previousEndMs, nowMs, NEVER);
+            getOutages(kind)[site] = new Outage(getLastEndMs(), nowMs, NEVER);
         }
     }
 
@@ -66,13 +62,31 @@ public final class OutageLog {
         return getEndMs(Kind.SITE, site) == NEVER;
     }
 
-    /** Returns since when mirroring between two sites has been possible, or {@link #NEVER}. */
-    public synchronized int getConnectedSinceMs(int site, int otherSite) {
-        int sinceMs = 0;
-        for (Outage[] outages : outagesByKind.values()) {
-            sinceMs = Math.max(sinceMs, Math.max(outages[site].endMs(), outages[otherSite].endMs()));
+    /** Returns whether the site is dark, or has restarted and not all of its group coordinators answer yet. */
+    public boolean hasCoordinatorOutage(int site) {
+        return isDark(site) || getEndMs(Kind.COORDINATOR, site) == NEVER;
+    }
+
+    /** Returns when the last outage of any site ended, as {@link #getEndMs}. */
+    public synchronized int getLastEndMs() {
+        return outagesByKind.values().stream()
+                .flatMap(Arrays::stream)
+                .mapToInt(Outage::endMs)
+                .max()
+                .orElse(0);
+    }
+
+    /**
+     * Returns since when a group's positions can be mirrored from and to {@code site}, or {@link #NEVER}.
+     *
+     * @param coordinatorReturnMs when the group's coordinator last answered again after an outage of the site
+     */
+    synchronized int getConnectedSinceMs(int site, int coordinatorReturnMs) {
+        int returnMs = Math.max(getEndMs(Kind.SITE, site), getEndMs(Kind.COORDINATOR, site));
+        if (coordinatorReturnMs > getOutages(Kind.SITE)[site].beginMs()) {
+            returnMs = Math.min(returnMs, coordinatorReturnMs);
         }
-        return sinceMs;
+        return Math.max(returnMs, getEndMs(Kind.LINK, site));
     }
 
     /** Returns since when every partition of {@code site} has had a running leader, or {@link #NEVER}. */
@@ -83,15 +97,15 @@ public final class OutageLog {
     /** Returns since when mirroring between two sites has been impossible, or {@link #NEVER}. */
     synchronized int getDisconnectedSinceMs(int site, int otherSite) {
         int sinceMs = NEVER;
-        for (Kind kind : outagesByKind.keySet()) {
+        for (Kind kind : List.of(Kind.LINK, Kind.SITE, Kind.COORDINATOR)) {
             sinceMs = Math.min(sinceMs, Math.min(getBeginMs(kind, site), getBeginMs(kind, otherSite)));
         }
         return sinceMs;
     }
 
     /**
-     * Returns the time from which the age of an event at {@code eventMs} counts, if the last relevant outage ended at
-     * {@code sinceMs}. A broker outage only suspends the age, so the time before it still counts.
+     * Returns the time from which the latency of a write at {@code eventMs} counts, if the last relevant outage ended at
+     * {@code sinceMs}. A broker outage only suspends it, so the time before it still counts.
      */
     int getAgeStartMs(int eventMs, int sinceMs) {
         return eventMs >= sinceMs || sinceMs == NEVER

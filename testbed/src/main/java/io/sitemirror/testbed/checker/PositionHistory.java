@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The age of a target's position is the time since it could first have been higher: the latest of the first higher
  * commit, the end of the last outage and, for a clamped position, the arrival of the next record at the target. A
- * position is assumed unchanged until the observation that shows the change, so each age is an upper bound.
+ * position is assumed unchanged until the observation that shows the change, so each age is an upper bound. P5
+ * applies to the age without the failovers of brokers that had a replica of the position's offsets or data partition.
  */
 final class PositionHistory {
     static final int ABSENT = -1;
@@ -40,7 +41,7 @@ final class PositionHistory {
     }
 
     private final RunState run;
-    private final String groupId;
+    private final GroupHistory group;
     private final PartitionHistory partition;
     private final List<Commit> commits = new ArrayList<>(MIN_COMMIT_COUNT + 1);
     private final long[] observedOffsets;
@@ -50,9 +51,9 @@ final class PositionHistory {
     private int lateClampSiteMask;
     private int highestCount;
 
-    PositionHistory(RunState run, String groupId, PartitionHistory partition) {
+    PositionHistory(RunState run, GroupHistory group, PartitionHistory partition) {
         this.run = run;
-        this.groupId = groupId;
+        this.group = group;
         this.partition = partition;
         observedOffsets = new long[run.sites.size()];
         observedCounts = new int[run.sites.size()];
@@ -124,7 +125,9 @@ final class PositionHistory {
             int recordCount = observedCounts[site];
             Commit commit = findFirstCommitAbove(recordCount);
             if (commit != null
-                    && lastExportMs - commit.acknowledgedMs > MAX_CHECKPOINT_AGE_MS
+                    && Math.min(lastExportMs, run.failovers.getCurrentBeginMs(group, partition, site))
+                                    - commit.acknowledgedMs
+                            > MAX_CHECKPOINT_AGE_MS
                     && nowMs - partition.getArrivalMs(site, recordCount) > MAX_CHECKPOINT_AGE_MS) {
                 run.violations.add(
                         ViolationKind.REPEATS_BEYOND_CHECKPOINT,
@@ -156,12 +159,15 @@ final class PositionHistory {
                 && observedOffsets[site] < partition.getReadOffset(site);
     }
 
-    /** Returns the age that the last observed position at {@code site} has at {@code nowMs}. */
+    /** Returns the age that the last observed position at {@code site} has at {@code nowMs}, without failovers. */
     int getAgeMs(int site, int connectedSinceMs, int nowMs) {
         Commit commit = findFirstCommitAbove(observedCounts[site]);
         return commit == null
                 ? 0
-                : Math.max(0, nowMs - getAgeStartMs(commit, site, observedCounts[site], connectedSinceMs));
+                : Math.max(
+                        0,
+                        deductFailovers(
+                                site, getAgeStartMs(commit, site, observedCounts[site], connectedSinceMs), nowMs));
     }
 
     /** Counts the commits that never arrived at {@code site}, with their current age. */
@@ -211,11 +217,21 @@ final class PositionHistory {
         if (commit == null) {
             return;
         }
-        recordAge(commit, site, recordCount, nowMs - getAgeStartMs(commit, site, recordCount, connectedSinceMs), nowMs);
+        int startMs = getAgeStartMs(commit, site, recordCount, connectedSinceMs);
+        recordAge(commit, site, recordCount, deductFailovers(site, startMs, nowMs), nowMs);
+        for (MeasurementWindow window : run.windows) {
+            window.recordPositionAge(group, partition, site, nowMs - startMs);
+        }
+    }
+
+    /** Returns the time from {@code startMs} to {@code nowMs} in which no failover affected the position at {@code site}. */
+    private int deductFailovers(int site, int startMs, int nowMs) {
+        return nowMs - startMs - run.failovers.getOverlapMs(group, partition, site, startMs, nowMs);
     }
 
     private void recordAge(Commit commit, int site, int recordCount, int ageMs, int nowMs) {
-        run.recordPositionAge(ageMs);
+        run.maxCheckpointAgeMs.accumulate(ageMs);
+        run.recentCheckpointAgeMs.accumulate(ageMs);
         if (ageMs > MAX_CHECKPOINT_AGE_MS) {
             run.violations.add(
                     ViolationKind.CHECKPOINT_TOO_OLD,
@@ -238,14 +254,16 @@ final class PositionHistory {
             return;
         }
         commit.pendingSiteMask &= ~(1 << site);
-        int ageMs = nowMs - getAgeStartMs(commit, site, commit.recordCount - 1, connectedSinceMs);
+        int startMs = getAgeStartMs(commit, site, commit.recordCount - 1, connectedSinceMs);
+        int ageMs = deductFailovers(site, startMs, nowMs);
         if (ageMs > run.maxCheckpointAgeMs.get()) {
             // A later commit can be older than the position, by up to CLAMP_THRESHOLD_MS.
             recordAge(commit, site, observedCounts[site], ageMs, nowMs);
         }
         if (ageMs >= 0) {
             for (MeasurementWindow window : run.windows) {
-                window.recordCommitAge(ageMs);
+                window.recordCommitAge(nowMs - startMs);
+                window.recordPositionAge(group, partition, site, nowMs - startMs);
             }
         }
     }
@@ -254,11 +272,12 @@ final class PositionHistory {
     private int getAgeStartMs(Commit commit, int site, int recordCount, int connectedSinceMs) {
         int startMs = Math.max(commit.acknowledgedMs, connectedSinceMs);
         int arrivalMs = recordCount == ABSENT ? 0 : partition.getArrivalMs(site, recordCount);
-        if (arrivalMs - startMs > CLAMP_THRESHOLD_MS) {
-            return arrivalMs;
+        if (arrivalMs - startMs <= CLAMP_THRESHOLD_MS) {
+            return startMs;
         }
-        int eventMs = Math.max(commit.acknowledgedMs, Math.min(arrivalMs, startMs));
-        return run.outages.getAgeStartMs(eventMs, connectedSinceMs);
+        // The threshold also applies after a failover, as after any other outage.
+        int failoverEndMs = run.failovers.getPreviousEndMs(group.getSite(), site, arrivalMs);
+        return arrivalMs - failoverEndMs <= CLAMP_THRESHOLD_MS ? failoverEndMs : arrivalMs;
     }
 
     /**
@@ -270,7 +289,7 @@ final class PositionHistory {
         int arrivalMs = partition.getArrivalMs(site, recordCount);
         if (distance == 0) {
             exactSiteMask |= 1 << site;
-        } else if (nowMs - Math.max(connectedSinceMs, arrivalMs) > MAX_CHECKPOINT_AGE_MS) {
+        } else if (deductFailovers(site, Math.max(connectedSinceMs, arrivalMs), nowMs) > MAX_CHECKPOINT_AGE_MS) {
             Commit commit = findFirstCommitAbove(recordCount);
             if (commit != null
                     && commit.acknowledgedMs - partition.getMinArrivalMs(site, recordCount) <= MAX_CHECKPOINT_AGE_MS) {
@@ -314,6 +333,6 @@ final class PositionHistory {
     }
 
     private String describe(int site) {
-        return "group " + groupId + " on " + partition.describe(site);
+        return "group " + group.getGroupId() + " on " + partition.describe(site);
     }
 }

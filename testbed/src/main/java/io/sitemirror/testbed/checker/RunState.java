@@ -10,6 +10,7 @@ import org.apache.kafka.common.IsolationLevel;
 final class RunState {
     final List<String> sites;
     final OutageLog outages;
+    final FailoverLog failovers = new FailoverLog();
     final Violations violations = new Violations();
     final List<MeasurementWindow> windows = new CopyOnWriteArrayList<>();
     final LongAdder writeCount = new LongAdder();
@@ -19,6 +20,8 @@ final class RunState {
     final LongAccumulator maxWriteLatencyMs = new LongAccumulator(Math::max, 0);
     final LongAccumulator maxCheckpointAgeMs = new LongAccumulator(Math::max, 0);
     final LongAccumulator recentCheckpointAgeMs = new LongAccumulator(Math::max, 0);
+    volatile boolean preciseAge;
+
     private final LongAdder committedDuplicateCount = new LongAdder();
     private final LongAdder uncommittedDuplicateCount = new LongAdder();
 
@@ -29,13 +32,5 @@ final class RunState {
 
     LongAdder getDuplicateCounter(IsolationLevel isolation) {
         return isolation == IsolationLevel.READ_COMMITTED ? committedDuplicateCount : uncommittedDuplicateCount;
-    }
-
-    void recordPositionAge(int ageMs) {
-        maxCheckpointAgeMs.accumulate(ageMs);
-        recentCheckpointAgeMs.accumulate(ageMs);
-        for (MeasurementWindow window : windows) {
-            window.recordPositionAge(ageMs);
-        }
     }
 }

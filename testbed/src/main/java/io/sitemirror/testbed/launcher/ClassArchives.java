@@ -45,7 +45,7 @@ record ClassArchives(TestbedOptions options, TestbedDirectory directory) {
         return options.jvmProfile() == JvmProfile.SMALL
                 && switch (node.role()) {
                     case BROKER -> options.getBrokerVersion(node.site()).equals(TestbedOptions.CURRENT_BROKER_VERSION);
-                    case WORKER -> options.replicator() == Replicator.SITEMIRROR;
+                    case WORKER -> options.replicator() == Replicator.SITEMIRROR && options.workerBuild() == null;
                     default -> false;
                 };
     }
@@ -99,6 +99,6 @@ record ClassArchives(TestbedOptions options, TestbedDirectory directory) {
     private static String getClasspath(Role role) {
         return role == Role.BROKER
                 ? Classpaths.getBrokerClasspath(TestbedOptions.CURRENT_BROKER_VERSION)
-                : Classpaths.getWorkerClasspath();
+                : Classpaths.getWorkerClasspath(Classpaths.CHECKOUT);
     }
 }

@@ -16,7 +16,7 @@ final class Classpaths {
     private static final Path TESTBED_CODE = Path.of(URI.create(
             Classpaths.class.getProtectionDomain().getCodeSource().getLocation().toString()));
 
-    private static final Path CHECKOUT = TESTBED_CODE.resolve("../../..").normalize();
+    static final Path CHECKOUT = TESTBED_CODE.resolve("../../..").normalize();
 
     private Classpaths() {}
 
@@ -28,8 +28,8 @@ final class Classpaths {
         return joinPaths(Stream.of(TESTBED_CODE, CHECKOUT.resolve("testbed/target/lib/*")));
     }
 
-    static String getWorkerClasspath() {
-        return joinPaths(Stream.of(CHECKOUT.resolve("worker/target/*"), CHECKOUT.resolve("worker/target/lib/*")));
+    static String getWorkerClasspath(Path checkout) {
+        return joinPaths(Stream.of(checkout.resolve("worker/target/*"), checkout.resolve("worker/target/lib/*")));
     }
 
     /** Returns the broker's jars and, for {@link BrokerMain}, the testbed's classes. */

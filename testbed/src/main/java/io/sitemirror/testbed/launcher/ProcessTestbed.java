@@ -6,6 +6,7 @@ import io.sitemirror.testbed.shaper.LinkShape;
 import io.sitemirror.testbed.shaper.ShaperClient;
 import io.sitemirror.testbed.shaper.TrafficSeries;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -150,6 +151,14 @@ final class ProcessTestbed implements Testbed {
     }
 
     @Override
+    public void upgradeWorker(String site, int index) {
+        Node worker = getNode(Role.WORKER, site, index);
+        stopWorker(site, index);
+        Io.runUnchecked(() -> Files.writeString(directory.getUpgradeMarker(worker), ""));
+        launcher.startNodes(List.of(worker));
+    }
+
+    @Override
     public void pauseWorker(String site, int index) {
         signalRunningNode(getNode(Role.WORKER, site, index), Signal.STOP);
     }
@@ -162,6 +171,16 @@ final class ProcessTestbed implements Testbed {
     @Override
     public void killBroker(String site, int index) {
         processes.stopProcesses(List.of(getNode(Role.BROKER, site, index)), Signal.KILL);
+    }
+
+    @Override
+    public void stopBroker(String site, int index) {
+        processes.stopProcesses(List.of(getNode(Role.BROKER, site, index)), Signal.TERM);
+    }
+
+    @Override
+    public void startBrokers(String site) {
+        launcher.startNodes(Node.listNodes(options, Role.BROKER, site));
     }
 
     @Override

@@ -105,11 +105,20 @@ public interface Testbed extends AutoCloseable {
     /** Starts the site's stopped workers concurrently, and waits until each has an assignment. */
     void startWorkers(String site);
 
+    /** Stops a worker with SIGTERM, starts it from this checkout from now on, and waits for its assignment. */
+    void upgradeWorker(String site, int index);
+
     void pauseWorker(String site, int index);
 
     void resumeWorker(String site, int index);
 
     void killBroker(String site, int index);
+
+    /** Sends SIGTERM, which starts a controlled shutdown, and waits for the exit. */
+    void stopBroker(String site, int index);
+
+    /** Starts the site's stopped brokers concurrently, and waits until each serves clients. */
+    void startBrokers(String site);
 
     /** Starts a broker unless it is running, and waits until it serves clients if its site has a controller quorum. */
     void startBroker(String site, int index);

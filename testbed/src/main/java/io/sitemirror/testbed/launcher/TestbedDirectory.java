@@ -70,6 +70,11 @@ record TestbedDirectory(Path root) {
         return getNodeDirectory(node).resolve("output.log");
     }
 
+    /** Returns the file whose existence makes {@code worker} ignore {@link TestbedOptions#workerBuild}. */
+    Path getUpgradeMarker(Node worker) {
+        return getNodeDirectory(worker).resolve("upgraded");
+    }
+
     Path getDataDirectory(Node node) {
         return getNodeDirectory(node).resolve("data");
     }

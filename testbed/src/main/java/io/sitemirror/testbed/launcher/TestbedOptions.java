@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.launcher;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that determines a testbed. {@link Builder} documents the fields. */
 public record TestbedOptions(
@@ -21,12 +23,16 @@ public record TestbedOptions(
         Map<String, String> brokerVersions,
         Map<String, String> brokerProperties,
         String workerYaml,
+        @Nullable Path workerBuild,
         Map<Role, List<String>> jvmOptions,
         boolean workerIsolation,
         Map<String, String> mirrorMakerProperties,
         int checkpointTaskCount) {
     public static final String CURRENT_BROKER_VERSION = "4.4.0";
     public static final String OLDEST_BROKER_VERSION = "3.9.1";
+    /** Kafka's default maps two sparse 10 MiB files per partition, which stalls a broker with thousands of partitions. */
+    public static final String SMALL_INDEX_BYTES = "65536";
+
     private static final int MAX_NODE_COUNT = 9;
 
     public TestbedOptions {
@@ -57,7 +63,7 @@ public record TestbedOptions(
         return brokerVersions.getOrDefault(site, CURRENT_BROKER_VERSION);
     }
 
-    int getBrokerCount(String site) {
+    public int getBrokerCount(String site) {
         return singleBrokerSites.contains(site) ? 1 : brokerCount;
     }
 
@@ -89,6 +95,7 @@ public record TestbedOptions(
         private Replicator replicator = Replicator.SITEMIRROR;
         private JvmProfile jvmProfile = JvmProfile.SMALL;
         private String workerYaml = "";
+        private @Nullable Path workerBuild;
         private int checkpointTaskCount = 8;
 
         private Builder(Path directory) {
@@ -152,6 +159,16 @@ public record TestbedOptions(
             return this;
         }
 
+        /** Runs the workers of another built checkout, until {@link Testbed#upgradeWorker}. */
+        public Builder workerBuild(Path checkout) {
+            if (!Files.isDirectory(checkout.resolve("worker/target/lib"))) {
+                throw new IllegalArgumentException("worker-build " + checkout
+                        + " has no worker/target/lib; build it with 'bin/sitemirror --version'");
+            }
+            workerBuild = checkout.toAbsolutePath().normalize();
+            return this;
+        }
+
         /** Appends a JVM option. The working directory of each process is its own subdirectory. */
         public Builder jvmOption(Role role, String option) {
             jvmOptions.computeIfAbsent(role, unused -> new ArrayList<>()).add(option);
@@ -192,6 +209,7 @@ public record TestbedOptions(
                     Map.copyOf(brokerVersions),
                     Map.copyOf(brokerProperties),
                     workerYaml,
+                    workerBuild,
                     Map.copyOf(jvmOptions),
                     workerIsolation,
                     Map.copyOf(mirrorMakerProperties),

@@ -73,6 +73,12 @@ final class UpCommand implements Runnable {
     @Option(names = "--worker-jvm-option", paramLabel = "OPTION", description = "Add a JVM option to every worker.")
     private List<String> workerJvmOptions = new ArrayList<>();
 
+    @Option(
+            names = "--worker-build",
+            paramLabel = "DIRECTORY",
+            description = "Run the workers of another built checkout.")
+    private Optional<Path> workerBuild;
+
     @Option(names = "--worker-yaml", paramLabel = "FILE", description = "YAML to merge into sitemirror.yaml.")
     private Optional<Path> workerYamlFile;
 
@@ -103,6 +109,11 @@ final class UpCommand implements Runnable {
         checkpointTaskCount.ifPresent(builder::checkpointTaskCount);
         workerYamlFile.map(UpCommand::readWorkerYaml).ifPresent(builder::workerYaml);
         brokerVersions.forEach(builder::brokerVersion);
+        if (builder.build().getReplicationFactor(Testbed.NORTH) == 1) {
+            // Only a follower fails on a full index: a leader rolls the segment first.
+            builder.brokerProperty("log.index.size.max.bytes", TestbedOptions.SMALL_INDEX_BYTES);
+        }
+        workerBuild.ifPresent(builder::workerBuild);
         brokerProperties.forEach(builder::brokerProperty);
         mirrorMakerProperties.forEach(builder::mirrorMakerProperty);
         brokerJvmOptions.forEach(option -> builder.jvmOption(Role.BROKER, option));

@@ -25,8 +25,10 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
 
     @Override
     public JavaCommand prepareCommand(Node node) {
-        List<String> jvmOptions =
-                new ArrayList<>(List.of("@" + Classpaths.resolveInCheckout("bin/worker.jvm-options")));
+        Path checkout = options.workerBuild() == null || Files.exists(directory.getUpgradeMarker(node))
+                ? Classpaths.CHECKOUT
+                : options.workerBuild();
+        List<String> jvmOptions = new ArrayList<>(List.of("@" + checkout.resolve("bin/worker.jvm-options")));
         // The default assumes that a worker has all cores of its machine.
         jvmOptions.add("-XX:ParallelGCThreads="
                 + Math.min(MAX_GC_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
@@ -42,7 +44,7 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
         }
         return new JavaCommand(
                 jvmOptions,
-                Classpaths.getWorkerClasspath(),
+                Classpaths.getWorkerClasspath(checkout),
                 "io.sitemirror.worker.cli.Main",
                 List.of(
                         "worker",

@@ -6,13 +6,14 @@ import io.sitemirror.testbed.checker.PartitionHistory;
 import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.ConnectionRange;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -42,6 +43,7 @@ final class GroupOffsetClient {
     private static final int COMMIT_CONNECTION_COUNT = 48;
 
     private static final int MIN_COMMIT_CONNECTIONS_PER_BROKER = 4;
+    private static final int MAX_GROUPS_PER_REQUEST = 200;
 
     private final BrokerClient brokers;
     private final int site;
@@ -52,15 +54,23 @@ final class GroupOffsetClient {
         this.site = site;
     }
 
+    /** Divides the groups of one coordinator into arguments for {@link #fetchOffsets}. */
+    static List<List<GroupHistory>> splitIntoRequests(List<GroupHistory> groups) {
+        return IntStream.iterate(0, start -> start < groups.size(), start -> start + MAX_GROUPS_PER_REQUEST)
+                .mapToObj(start -> groups.subList(start, Math.min(groups.size(), start + MAX_GROUPS_PER_REQUEST)))
+                .toList();
+    }
+
+    static TopicPartition getOffsetsPartition(GroupHistory group, int partitionCount) {
+        return new TopicPartition(
+                Topic.GROUP_METADATA_TOPIC_NAME, ClampedPosition.getGroupPartition(group.getGroupId(), partitionCount));
+    }
+
     /** Returns the leader of the group's offsets partition, or {@link BrokerClient#ANY_BROKER} if it is unknown. */
     int findCoordinator(GroupHistory group) {
         Cluster cluster = brokers.getMetadata().fetch();
         Integer partitionCount = cluster.partitionCountForTopic(Topic.GROUP_METADATA_TOPIC_NAME);
-        Node leader = partitionCount == null
-                ? null
-                : cluster.leaderFor(new TopicPartition(
-                        Topic.GROUP_METADATA_TOPIC_NAME,
-                        ClampedPosition.getGroupPartition(group.getGroupId(), partitionCount)));
+        Node leader = partitionCount == null ? null : cluster.leaderFor(getOffsetsPartition(group, partitionCount));
         if (leader == null) {
             brokers.getMetadata().addTopic(Topic.GROUP_METADATA_TOPIC_NAME);
             brokers.getMetadata().requestUpdate(false);
@@ -124,25 +134,18 @@ final class GroupOffsetClient {
                 failure -> onCompletion.accept(Map.of()));
     }
 
-    /** Fetches one of {@code groups} per offsets partition, and tells {@code onCompletion} whether none had an error. */
-    void probeCoordinators(List<GroupHistory> groups, Consumer<Boolean> onCompletion) {
+    /** Divides {@code groups} by their offsets partition. The result is empty while that topic's metadata is unknown. */
+    Collection<List<GroupHistory>> groupByOffsetsPartition(List<GroupHistory> groups) {
         Integer partitionCount = brokers.getMetadata().fetch().partitionCountForTopic(Topic.GROUP_METADATA_TOPIC_NAME);
-        Map<Integer, GroupHistory> probes = new HashMap<>();
-        groups.forEach(group -> probes.put(
-                ClampedPosition.getGroupPartition(group.getGroupId(), Objects.requireNonNullElse(partitionCount, 1)),
-                group));
-        List<Boolean> results = new ArrayList<>();
-        for (GroupHistory group : probes.values()) {
-            fetchOffsets(List.of(group), false, offsets -> {
-                results.add(offsets.containsKey(group));
-                if (results.size() == probes.size()) {
-                    onCompletion.accept(!results.contains(false));
-                }
-            });
-        }
-        if (probes.isEmpty()) {
-            onCompletion.accept(true);
-        }
+        return partitionCount == null
+                ? List.of()
+                : groups.stream()
+                        .collect(Collectors.groupingBy(group -> getOffsetsPartition(group, partitionCount)))
+                        .values();
+    }
+
+    void refreshCoordinators() {
+        brokers.getMetadata().requestUpdate(true);
     }
 
     /** Consumers do not share the observer's connections, where the requests of a mass move would delay observations. */

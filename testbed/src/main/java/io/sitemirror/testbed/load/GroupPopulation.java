@@ -70,7 +70,7 @@ final class GroupPopulation {
     }
 
     /** Starts the lightweight groups' commits, and the observation of all groups, at {@code site}. */
-    void startAt(int site) {
+    PositionObserver startAt(int site) {
         KafkaEventLoop commitLoop = sites.get(site).eventLoop();
         commitLoop.execute(() -> commitLoop.scheduleRepeatedly(COMMIT_TICK, new CommitTimer(site)));
         KafkaEventLoop observerLoop = sites.get(site).observerLoop();
@@ -80,6 +80,7 @@ final class GroupPopulation {
                 new GroupOffsetClient(observerLoop.getBrokerClient(), site),
                 new LogEndChecker(context.clock, site, observerLoop));
         observerLoop.execute(() -> observerLoop.scheduleRepeatedly(OBSERVATION_TICK, observer::fetchDuePositions));
+        return observer;
     }
 
     /** Distributes the groups of {@code homeSite} over {@code targetSites}, and returns their number. */

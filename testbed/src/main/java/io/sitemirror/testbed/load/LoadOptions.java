@@ -3,6 +3,7 @@ package io.sitemirror.testbed.load;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
@@ -98,6 +99,12 @@ public final class LoadOptions {
 
     private double defaultScale = 1;
     private @Nullable Duration requestTimeout;
+    private Map<String, String> topicConfig = Map.of();
+
+    /** Sets configs of all topics of the load. */
+    public void setTopicConfig(Map<String, String> config) {
+        topicConfig = config;
+    }
 
     /** Sets {@code request.timeout.ms} of all clients. */
     public void setRequestTimeout(Duration timeout) {
@@ -203,6 +210,10 @@ public final class LoadOptions {
 
     Optional<Duration> getRequestTimeout() {
         return Optional.ofNullable(requestTimeout);
+    }
+
+    Map<String, String> getTopicConfig() {
+        return topicConfig;
     }
 
     Duration getGroupRampUp() {

@@ -1,20 +1,25 @@
 package io.sitemirror.testbed.load;
 
+import io.sitemirror.testbed.checker.FailureScope;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.internals.Topic;
 import org.jspecify.annotations.Nullable;
 
 /** The load's topics, which have the same names at every site. */
@@ -39,6 +44,10 @@ final class LoadTopics {
         this.context = context;
         this.sites = sites;
         LoadOptions options = context.options;
+        Map<String, String> config = new HashMap<>(options.getTopicConfig());
+        if (options.isCompacted()) {
+            config.putAll(COMPACTION_CONFIG);
+        }
         for (int remaining = options.getPartitionCount();
                 remaining > 0;
                 remaining -= LoadOptions.PARTITIONS_PER_TOPIC) {
@@ -47,7 +56,7 @@ final class LoadTopics {
                             options.createName("events", topics.size()) + "-v1",
                             Optional.of(Math.min(remaining, LoadOptions.PARTITIONS_PER_TOPIC)),
                             Optional.empty())
-                    .configs(options.isCompacted() ? COMPACTION_CONFIG : Map.of()));
+                    .configs(config));
         }
         for (int site = 0; site < sites.size(); site++) {
             for (NewTopic topic : topics) {
@@ -81,6 +90,28 @@ final class LoadTopics {
 
     Set<String> listNames(int site) throws InterruptedException {
         return getResult(sites.get(site).admin().listTopics().names(), "list topics", site);
+    }
+
+    /** Returns the groups and partitions that have a replica on one broker. */
+    FailureScope describeBroker(int site, int brokerId) throws InterruptedException {
+        Set<String> names = new HashSet<>(Set.of(Topic.GROUP_METADATA_TOPIC_NAME));
+        context.checker
+                .getPartitions()
+                .forEach(
+                        partition -> names.add(partition.getTopicPartition(site).topic()));
+        Map<String, TopicDescription> descriptions =
+                getResult(sites.get(site).admin().describeTopics(names).allTopicNames(), "describe topics", site);
+        Set<TopicPartition> replicas = new HashSet<>();
+        descriptions.forEach((name, topic) -> topic.partitions().stream()
+                .filter(partition -> partition.replicas().stream().anyMatch(broker -> broker.id() == brokerId))
+                .forEach(partition -> replicas.add(new TopicPartition(name, partition.partition()))));
+        int offsetsPartitionCount = Objects.requireNonNull(descriptions.get(Topic.GROUP_METADATA_TOPIC_NAME))
+                .partitions()
+                .size();
+        return new FailureScope(
+                site,
+                group -> replicas.contains(GroupOffsetClient.getOffsetsPartition(group, offsetsPartitionCount)),
+                partition -> replicas.contains(partition.getTopicPartition(site)));
     }
 
     private @Nullable String findUnreadableCause(int site) throws InterruptedException {

@@ -1,12 +1,12 @@
 package io.sitemirror.testbed.load;
 
+import io.sitemirror.testbed.checker.FailureScope;
 import io.sitemirror.testbed.checker.HistoryChecker;
 import io.sitemirror.testbed.checker.MoveStatistics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +27,7 @@ public final class Workload implements AutoCloseable {
     private final List<SiteClients> sites;
     private final LoadTopics topics;
     private final GroupPopulation groups;
+    private final List<PositionObserver> observers = new ArrayList<>();
     private final List<Thread> threads = new ArrayList<>();
     private final List<Thread> producerThreads = new ArrayList<>();
     private final AtomicReference<@Nullable IllegalStateException> clientFailure = new AtomicReference<>();
@@ -82,7 +83,7 @@ public final class Workload implements AutoCloseable {
 
     public void startGroups() {
         groups.getStockGroups().forEach(group -> startThread("consumer", group));
-        IntStream.range(0, sites.size()).forEach(groups::startAt);
+        IntStream.range(0, sites.size()).mapToObj(groups::startAt).forEach(observers::add);
     }
 
     public void setProducersPaused(boolean paused) {
@@ -129,13 +130,14 @@ public final class Workload implements AutoCloseable {
                 move);
     }
 
-    /** Returns whether {@code OffsetFetch} succeeds at {@code site} for the groups of every offsets partition. */
+    /** Returns whether {@code OffsetFetch} has succeeded for every offsets partition since the outage of {@code site}. */
     public boolean areCoordinatorsAvailable(int site) {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        SiteClients clients = sites.get(site);
-        clients.eventLoop()
-                .execute(() -> clients.groupOffsets().probeCoordinators(context.checker.getGroups(), result::complete));
-        return result.join();
+        return observers.get(site).areCoordinatorsAvailable();
+    }
+
+    /** Returns the groups and partitions that have a replica on one broker. */
+    public FailureScope describeBroker(int site, int brokerId) throws InterruptedException {
+        return topics.describeBroker(site, brokerId);
     }
 
     /** Throws if a client has ended with an exception. */

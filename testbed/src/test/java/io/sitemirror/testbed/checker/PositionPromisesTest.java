@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
 import io.sitemirror.testbed.checker.OutageLog.Kind;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PositionPromisesTest {
     private final ScriptedHistory history = new ScriptedHistory(false);
@@ -112,19 +115,88 @@ class PositionPromisesTest {
         assertThat(history.finishRun()).containsOnly(entry(ViolationKind.CHECKPOINT_TOO_OLD, 1L));
     }
 
-    @Test
-    void brokerOutageSuspendsTheAgeWithoutRestartingIt() {
+    @ParameterizedTest
+    @CsvSource({
+        // failed site, offsets replica, data replica, time after the failover, violations
+        "2, true, false, 3000, 0",
+        "2, false, true, 3000, 0",
+        "0, true, false, 3000, 0",
+        "2, true, true, 3001, 1",
+        "2, false, false, 0, 1",
+        "0, false, false, 0, 1",
+        "1, true, true, 0, 1"
+    })
+    void failoverExtendsTheBoundOnlyForPositionsWithAReplicaOnTheBroker(
+            int site, boolean offsetsReplica, boolean dataReplica, int delayMs, long expectedCount) {
+        FailureScope scope = new FailureScope(site, group -> offsetsReplica, partition -> dataReplica);
         history.commitPosition(5);
         history.observeOffset(EAST, COPY_START + 5);
         history.nowMs += 7_000;
-        history.checker.beginOutage(Kind.BROKER, HARBOR, history.nowMs);
+        history.checker.beginFailover(scope, history.nowMs);
         history.nowMs += 9_000;
-        history.checker.endOutage(Kind.BROKER, HARBOR, history.nowMs);
-        history.nowMs += 4_000;
+        history.checker.endOutage(Kind.BROKER, site, history.nowMs);
+        history.nowMs += delayMs;
         history.observeOffset(HARBOR, COPY_START + 5);
 
-        assertThat(history.window.getMaxCheckpointAgeMs()).isEqualTo(11_000);
+        assertThat(history.window.getMaxCheckpointAgeMs()).isEqualTo(16_000L + delayMs);
+        assertThat(history.finishRun())
+                .isEqualTo(expectedCount == 0 ? Map.of() : Map.of(ViolationKind.CHECKPOINT_TOO_OLD, expectedCount));
+    }
+
+    @Test
+    void judgesAnUnaffectedPositionDuringTheFailover() {
+        FailureScope scope = FailureScope.ofSite(HARBOR);
+        MeasurementWindow window = history.checker.startWindow(scope);
+        history.checker.beginFailover(scope, history.nowMs);
+        history.checker.beginFailover(new FailureScope(EAST, group -> false, partition -> false), history.nowMs);
+        history.commitPosition(5);
+        history.nowMs += 10_001;
+        history.observeOffset(EAST, COPY_START + 5);
+        history.nowMs += 1_000;
+        history.observeOffset(HARBOR, COPY_START + 5);
+
+        assertThat(window.getMaxUnaffectedCheckpointAgeMs()).isEqualTo(10_001);
+        assertThat(window.getDelayedGroupCount()).isOne();
         assertThat(history.finishRun()).containsOnly(entry(ViolationKind.CHECKPOINT_TOO_OLD, 1L));
+    }
+
+    @Test
+    void deductsConcurrentFailoversOnce() {
+        history.commitPosition(5);
+        history.observeOffset(EAST, COPY_START + 5);
+        history.checker.beginFailover(FailureScope.ofSite(NORTH), history.nowMs);
+        history.checker.beginFailover(FailureScope.ofSite(HARBOR), history.nowMs + 1_000);
+        history.checker.endOutage(Kind.BROKER, NORTH, history.nowMs + 9_000);
+        history.checker.endOutage(Kind.BROKER, HARBOR, history.nowMs + 10_000);
+        history.nowMs += 20_001;
+
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.CHECKPOINT_TOO_OLD, 1L));
+    }
+
+    @Test
+    void ageRunsFromTheReturnOfTheGroupsOwnCoordinator() {
+        history.checker.beginOutage(Kind.SITE, HARBOR, history.nowMs);
+        history.commitPosition(5);
+        history.observeOffset(EAST, COPY_START + 5);
+        history.nowMs += 60_000;
+        history.group.recordCoordinatorReturn(HARBOR, history.nowMs);
+        history.nowMs += 10_001;
+        history.checker.endOutage(Kind.SITE, HARBOR, history.nowMs);
+        history.observeOffset(HARBOR, COPY_START + 5);
+
+        assertThat(history.window.getMaxCheckpointAgeMs()).isEqualTo(10_001);
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.CHECKPOINT_TOO_OLD, 1L));
+    }
+
+    @Test
+    void earlierCoordinatorReturnDoesNotEndALaterOutage() {
+        history.group.recordCoordinatorReturn(HARBOR, history.nowMs - 1);
+        history.checker.beginOutage(Kind.SITE, HARBOR, history.nowMs);
+        history.commitPosition(5);
+        history.observeOffset(EAST, COPY_START + 5);
+        history.nowMs += 60_000;
+
+        assertThat(history.finishRun()).isEmpty();
     }
 
     @Test
