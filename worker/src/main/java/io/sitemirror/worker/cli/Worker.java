@@ -68,7 +68,7 @@ final class Worker {
         String site = localSite.name();
         ObservableValue<MirrorConfig> config = new ObservableValue<>(localSite.config());
         ProblemRegistry problems = new ProblemRegistry();
-        WorkerInfo self = new WorkerInfo(addresses.advertised(), new SecureRandom().nextLong());
+        WorkerInfo self = WorkerInfo.create(addresses.advertised(), new SecureRandom().nextLong());
 
         Future<NettyTransport> transportStart = startTransport(site, config, addresses, problems);
         LibraryPreloader.waitForKafkaAndCodecs();

@@ -21,6 +21,11 @@ public record SiteAssignment(
         List<WorkerInfo> sourceOwners,
         Map<String, List<WorkerInfo>> sinkOwners,
         List<WorkerInfo> positionOwners) {
+    /** Returns whether the site is in a rolling upgrade from the first release, or has not begun it. */
+    public boolean hasLegacyWorkers() {
+        return workers.stream().anyMatch(WorkerInfo::isLegacy);
+    }
+
     /** Returns the shard of an origin partition. Fencing depends on it, so the function is a stored format. */
     public static int getShard(String originTopic, int partition, int shardCount) {
         return Math.floorMod(((originTopic.hashCode() * 0x9E3779B9) >>> 8) + partition, shardCount);
