@@ -8,7 +8,18 @@ import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.runtime.Cancellable;
-import io.sitemirror.worker.sink.PartitionProblems.DeletedTail;
+import io.sitemirror.worker.sink.divergence.Divergence;
+import io.sitemirror.worker.sink.divergence.DivergenceResolver;
+import io.sitemirror.worker.sink.divergence.SearchScope;
+import io.sitemirror.worker.sink.fence.CopyTailSummary;
+import io.sitemirror.worker.sink.fence.FenceScan;
+import io.sitemirror.worker.sink.fence.FenceScope;
+import io.sitemirror.worker.sink.fence.FencedLog;
+import io.sitemirror.worker.sink.fence.PartitionTakeover;
+import io.sitemirror.worker.sink.fence.ProducerSession;
+import io.sitemirror.worker.sink.status.FlowCounters;
+import io.sitemirror.worker.sink.status.PartitionProblems;
+import io.sitemirror.worker.sink.status.PartitionProblems.DeletedTail;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
@@ -19,7 +30,7 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
-/** Copies one partition: fences it in each generation, subscribes where the copy ends, and appends what arrives. */
+/** Copies one partition: fences it in each session, subscribes where the copy ends, and appends what arrives. */
 final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Listener {
     private static final int MAX_BATCH_SIZE = 1_000_000;
     private static final long INITIAL_BACKOFF_MS = 20;
@@ -31,7 +42,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
 
     private enum State {
-        /** There is no generation. */
+        /** There is no session. */
         DETACHED,
         /** Waiting for the {@link PartitionTakeover}. */
         TAKING_OVER,
@@ -47,7 +58,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         BACKING_OFF
     }
 
-    private record Session(
+    private record OpenCopy(
             FencedLog log,
             PartitionRecorder recorder,
             @Nullable RecordFingerprint fencedLastRecord) {}
@@ -61,9 +72,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private final RecordQueue queue;
     private CopySettings settings;
     private State state = State.DETACHED;
-    private @Nullable ShardGeneration generation;
+    private @Nullable ProducerSession session;
     private @Nullable PartitionTakeover takeover;
-    private @Nullable Session session;
+    private @Nullable OpenCopy openCopy;
     private @Nullable DeletedTail deletedTail;
     private Cancellable operation = () -> {};
     private int batchSizeLimit = MAX_BATCH_SIZE;
@@ -116,11 +127,12 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     }
 
     boolean hasResumePosition() {
-        return session != null;
+        return openCopy != null;
     }
 
     boolean isActive() {
-        return session != null && queue.isSubscribedTo(settings.topic().origin().topicId());
+        return openCopy != null
+                && queue.isSubscribedTo(settings.topic().origin().topicId());
     }
 
     boolean isBlocked() {
@@ -150,29 +162,29 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         misplacedOffset = previous.misplacedOffset;
     }
 
-    /** Fences the partition in {@code newGeneration}, and then copies. */
-    void attachTo(ShardGeneration newGeneration) {
+    /** Fences the partition in {@code newSession}, and then copies. */
+    void attachTo(ProducerSession newSession) {
         detach();
-        generation = newGeneration;
+        session = newSession;
         state = State.TAKING_OVER;
-        FenceScope scope = new FenceScope(context, newGeneration, appender, problems::setError);
-        if (newGeneration.hasWritten(partition.topicPartition())) {
-            scope.requestSuccessor("needs a new producer epoch to restart its sequence");
+        FenceScope scope = new FenceScope(newSession, appender, problems::setError);
+        if (newSession.hasWritten(partition.topicPartition())) {
+            scope.restartProducerSession("needs a new producer epoch to restart its sequence");
         } else {
             takeover = new PartitionTakeover(scope, misplacedOffset, getAdoptedEndOffset(), this);
             operation = takeover;
         }
     }
 
-    /** Leaves the generation. The queue is kept, because the next generation usually resumes where it starts. */
+    /** Leaves the session. The queue is kept, because the next session usually resumes where it starts. */
     void detach() {
         state = State.DETACHED;
         takeover = null;
         operation.cancel();
-        if (session != null) {
-            session.log().close();
-            session.recorder().close();
-            session = null;
+        if (openCopy != null) {
+            openCopy.log().close();
+            openCopy.recorder().close();
+            openCopy = null;
         }
     }
 
@@ -184,17 +196,17 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     /** Frees the flow-control credit of a stalled partition, and its memory except that of a pending batch. */
     void trimQueue() {
-        if (session != null && session.log().hasPendingBatch()) {
-            queue.retainRecords(session.log().getPendingRecordCount());
+        if (openCopy != null && openCopy.log().hasPendingBatch()) {
+            queue.retainRecords(openCopy.log().getPendingRecordCount());
         } else {
             queue.clear();
         }
     }
 
-    /** Also frees a pending batch, after which only a new generation can append to the partition. */
+    /** Also frees a pending batch, after which only a new session can append to the partition. */
     void dropQueue() {
         queue.clear();
-        if (session != null && session.log().hasPendingBatch()) {
+        if (openCopy != null && openCopy.log().hasPendingBatch()) {
             detach();
             startBackoff();
         }
@@ -203,9 +215,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     /** Does the periodic work, which an idle partition needs too. */
     void runMaintenance(long nowNanos, Duration renewalInterval) {
         if (takeover != null && takeover.isObsolete()) {
-            attachTo(requireNonNull(generation));
-        } else if (session != null) {
-            session.log().renewMarkersIfDue(nowNanos, renewalInterval);
+            attachTo(requireNonNull(session));
+        } else if (openCopy != null) {
+            openCopy.log().renewMarkersIfDue(nowNanos, renewalInterval);
             if (backoffMs > 0 && state == State.IDLE && queue.getCaughtUpNanos() > failureNanos) {
                 // The origin no longer has the record that failed.
                 backoffMs = 0;
@@ -214,7 +226,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             // A first attempt that is merely slow ends with its request timeout.
             if (queue.isEmpty()
                     || (backoffMs == 0
-                            && (state == State.SCHEDULED || session.log().hasPendingBatch()))) {
+                            && (state == State.SCHEDULED || openCopy.log().hasPendingBatch()))) {
                 progressNanos = nowNanos;
             }
             continueIfIdle();
@@ -234,7 +246,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     @Override
     public void onRecovered(FenceScope scope, FenceScan.Result fence, long startNanos, PartitionRecorder recorder) {
         RecordFingerprint lastRecord = fence.tail().getLastRecord();
-        session = new Session(new FencedLog(scope, fence, startNanos, problems, this), recorder, lastRecord);
+        openCopy = new OpenCopy(new FencedLog(scope, fence, startNanos, problems, this), recorder, lastRecord);
         misplacedOffset = -1;
         reportDuplicates(fence, recorder);
         fence.tail().recordLastRecord(recorder);
@@ -247,7 +259,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     @Override
     public void onRecordsAppended(ProduceBatch batch, long baseOffset) {
-        PartitionRecorder recorder = getSession().recorder();
+        PartitionRecorder recorder = getOpenCopy().recorder();
         RecordFingerprint lastRecord = queue.acknowledgeRecords(batch.recordCount(), baseOffset, recorder, counters);
         acknowledgedEndOffset = baseOffset + batch.recordCount();
         recorder.recordLastRecord(
@@ -261,7 +273,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     @Override
     public void onIdle(long endOffset, int leaderEpoch) {
-        getSession().recorder().recordCopyEnd(endOffset, leaderEpoch);
+        getOpenCopy().recorder().recordCopyEnd(endOffset, leaderEpoch);
         copyEndOffset = endOffset;
         if (backoffMs == 0 || !isEnabled()) {
             problems.clearError();
@@ -295,12 +307,12 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         misplacedOffset = baseOffset;
     }
 
-    private Session getSession() {
-        return requireNonNull(session);
+    private OpenCopy getOpenCopy() {
+        return requireNonNull(openCopy);
     }
 
     private void reportDuplicates(FenceScan.Result fence, PartitionRecorder recorder) {
-        LogTail tail = fence.tail();
+        CopyTailSummary tail = fence.tail();
         if (tail.getMisplacedOffset() >= 0) {
             problems.reportDuplicates(
                     "The copy lost its producer state and accepted a batch out of order, which ends at offset "
@@ -341,14 +353,20 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private void searchCommonHistory(Divergence divergence) {
         state = State.SEARCHING;
         DivergenceResolver resolver = new DivergenceResolver(
-                new FenceScope(context, requireNonNull(generation), appender, problems::setError),
+                new SearchScope(
+                        context.scheduler(),
+                        context.reader(),
+                        partition,
+                        context.feed(),
+                        queue.getOrigin(),
+                        problems::setError),
                 queue,
                 new DivergenceResolver.Copy(
                         getAdoptedEndOffset(),
                         copyEndOffset,
                         settings.topic().origin().isCompacted(),
-                        getSession().fencedLastRecord(),
-                        getSession().recorder()),
+                        getOpenCopy().fencedLastRecord(),
+                        getOpenCopy().recorder()),
                 () -> state = State.IDLE);
         operation = resolver;
         resolver.start(divergence);
@@ -356,7 +374,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     private void continueIfIdle() {
         if (state == State.SEARCHING
-                && (findDivergenceToResolve() == null || getSession().log().needsVerification())) {
+                && (findDivergenceToResolve() == null || getOpenCopy().log().needsVerification())) {
             operation.cancel();
             state = State.IDLE;
         }
@@ -366,7 +384,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     }
 
     private void continueCopying() {
-        Session current = getSession();
+        OpenCopy current = getOpenCopy();
         Divergence divergence = findDivergenceToResolve();
         if (current.log().needsVerification() || problems.hasForeignRecord()) {
             state = State.BUSY;
@@ -389,7 +407,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         if (state != State.SCHEDULED) {
             return;
         }
-        FencedLog log = getSession().log();
+        FencedLog log = getOpenCopy().log();
         if (queue.isEmpty() || log.needsVerification()) {
             continueCopying();
             return;
@@ -417,8 +435,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 queue.isEmpty() && context.scheduler().getNanoTime() - startNanos < backoffMs * 1_000_000;
         if (error != null || delaysResubscription) {
             operation = context.scheduler().schedule(WRITABILITY_POLL_INTERVAL, () -> finishBackoff(startNanos));
-        } else if (session == null) {
-            attachTo(requireNonNull(generation));
+        } else if (openCopy == null) {
+            attachTo(requireNonNull(session));
         } else {
             continueCopying();
         }

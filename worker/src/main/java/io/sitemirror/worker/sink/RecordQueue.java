@@ -11,6 +11,12 @@ import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.sink.divergence.Divergence;
+import io.sitemirror.worker.sink.divergence.DivergenceResolver;
+import io.sitemirror.worker.sink.status.CatchUpTracker;
+import io.sitemirror.worker.sink.status.CaughtUpClock;
+import io.sitemirror.worker.sink.status.FlowCounters;
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -19,7 +25,7 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's subscription, and the part of its stream that has been received but not yet appended. */
-final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
+final class RecordQueue implements FeedListener, CatchUpTracker.Partition, DivergenceResolver.Subscriber {
     private sealed interface Entry {}
 
     private record Records(RecordBlock block) implements Entry {}
@@ -123,8 +129,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
         onEntry.run();
     }
 
-    /** Continues at the same position, which later subscriptions validate by {@code record}. The queue is empty. */
-    void acceptLastRecord(OtherLastRecord record, boolean verified) {
+    @Override
+    public void acceptLastRecord(OtherLastRecord record, boolean verified) {
         if (!verified) {
             problems.reportUnverifiedOffsets(record.firstUnverifiedOffset(), record.getOffset() + 1);
         }
@@ -133,8 +139,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition {
         onEntry.run();
     }
 
-    /** Continues at {@code resumePosition}, and reports the origin's loss of the given offsets. */
-    void resolveDivergence(
+    @Override
+    public void resolveDivergence(
             OriginPosition resumePosition,
             @Nullable RecordFingerprint lastCommonRecord,
             long firstLostOffset,

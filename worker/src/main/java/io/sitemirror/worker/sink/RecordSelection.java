@@ -10,6 +10,7 @@ import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.sink.fence.PendingRecords;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 
 /** The consecutive records that will form one batch. */
-final class RecordSelection {
+final class RecordSelection implements PendingRecords {
     private static final String NO_CODEC = "none";
     /** Key, value and their lengths, plus one byte each by which the header count and record length can grow. */
     private static final int ORIGIN_HEADER_SIZE = OriginHeader.KEY.length() + OriginHeader.SIZE + 4;
@@ -67,16 +68,18 @@ final class RecordSelection {
         return size;
     }
 
-    int getRecordCount() {
+    @Override
+    public int getRecordCount() {
         return recordCount;
     }
 
-    long getMaxTimestamp() {
+    @Override
+    public long getMaxTimestamp() {
         return maxTimestamp;
     }
 
-    /** Returns whether {@code batch} has exactly these records. */
-    boolean matchesBatch(LogBatch batch) {
+    @Override
+    public boolean matchesBatch(LogBatch batch) {
         try (RecordIterator copies = batch.openValidRecords()) {
             for (Range range : ranges) {
                 for (int index = range.startIndex(); index < range.endIndex(); index++) {
@@ -96,7 +99,8 @@ final class RecordSelection {
         }
     }
 
-    ProduceBatch createBatch(ProducerIdentity producer, int baseSequence) {
+    @Override
+    public ProduceBatch createBatch(ProducerIdentity producer, int baseSequence) {
         return new ProduceBatch(
                 producer,
                 baseSequence,

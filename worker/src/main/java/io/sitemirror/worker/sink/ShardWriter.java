@@ -3,6 +3,11 @@ package io.sitemirror.worker.sink;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.sink.fence.FenceContext;
+import io.sitemirror.worker.sink.fence.ProducerSession;
+import io.sitemirror.worker.sink.fence.SinkShardId;
+import io.sitemirror.worker.sink.fence.TransactionMonitor;
+import io.sitemirror.worker.sink.status.FlowCounters;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -13,28 +18,35 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The partitions of one owned shard, and its current generation. */
+/** The partitions of one owned shard, and its current session. */
 final class ShardWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ShardWriter.class);
-    private static final Duration MIN_GENERATION_INTERVAL = Duration.ofMillis(250);
+    private static final Duration MIN_SESSION_INTERVAL = Duration.ofMillis(250);
 
     private final Map<TopicPartition, PartitionWriter> partitions = new LinkedHashMap<>();
     private final SinkContext context;
+    private final FenceContext fenceContext;
     private final AppendScheduler appendScheduler;
     private final FlowCounters counters;
-    private final ShardId shard;
+    private final SinkShardId shard;
     private final TransactionMonitor monitor;
-    private @Nullable ShardGeneration generation;
-    private long generationStartNanos;
+    private @Nullable ProducerSession session;
+    private long sessionStartNanos;
     private boolean closed;
 
-    ShardWriter(SinkContext context, AppendScheduler appendScheduler, FlowCounters counters, ShardId shard) {
+    ShardWriter(
+            SinkContext context,
+            FenceContext fenceContext,
+            AppendScheduler appendScheduler,
+            FlowCounters counters,
+            SinkShardId shard) {
         this.context = context;
+        this.fenceContext = fenceContext;
         this.appendScheduler = appendScheduler;
         this.counters = counters;
         this.shard = shard;
-        monitor = new TransactionMonitor(context, shard.getTransactionalId());
-        startGeneration();
+        monitor = new TransactionMonitor(fenceContext, shard.getTransactionalId());
+        startSession();
     }
 
     Collection<PartitionWriter> getPartitions() {
@@ -52,19 +64,19 @@ final class ShardWriter {
     }
 
     void runMaintenance(long nowNanos, Duration renewalInterval) {
-        if (generation != null && partitions.values().stream().allMatch(PartitionWriter::isFenced)) {
+        if (session != null && partitions.values().stream().allMatch(PartitionWriter::isFenced)) {
             monitor.reset();
-            generation.rotateExhaustedProducerId();
-        } else if (generation != null) {
+            session.rotateExhaustedProducerId();
+        } else if (session != null) {
             monitor.pollCoordinator();
-            generation.checkStalledProducer();
+            session.checkStalledProducer();
         }
         partitions.values().forEach(partition -> partition.runMaintenance(nowNanos, renewalInterval));
     }
 
     void close() {
         closed = true;
-        closeGeneration();
+        closeSession();
         partitions.values().forEach(PartitionWriter::close);
     }
 
@@ -85,30 +97,30 @@ final class ShardWriter {
             writer.inheritMisplacedBatch(previous);
         }
         partitions.put(partition, writer);
-        if (generation != null) {
-            writer.attachTo(generation);
+        if (session != null) {
+            writer.attachTo(session);
         }
     }
 
-    private void startGeneration() {
-        generationStartNanos = context.scheduler().getNanoTime();
-        ShardGeneration newGeneration = new ShardGeneration(context, shard, monitor, this::onGenerationEnd);
-        generation = newGeneration;
-        partitions.values().forEach(partition -> partition.attachTo(newGeneration));
+    private void startSession() {
+        sessionStartNanos = context.scheduler().getNanoTime();
+        ProducerSession newSession = new ProducerSession(fenceContext, shard, monitor, this::onSessionEnd);
+        session = newSession;
+        partitions.values().forEach(partition -> partition.attachTo(newSession));
     }
 
-    private void closeGeneration() {
-        if (generation != null) {
-            generation.close();
-            generation = null;
+    private void closeSession() {
+        if (session != null) {
+            session.close();
+            session = null;
             partitions.values().forEach(PartitionWriter::detach);
         }
     }
 
-    private void onGenerationEnd(String reason) {
+    private void onSessionEnd(String reason) {
         LOG.info("Shard {} of origin {} needs a new producer epoch: {}", shard.index(), shard.origin(), reason);
-        closeGeneration();
-        Duration delay = MIN_GENERATION_INTERVAL.minusNanos(context.scheduler().getNanoTime() - generationStartNanos);
+        closeSession();
+        Duration delay = MIN_SESSION_INTERVAL.minusNanos(context.scheduler().getNanoTime() - sessionStartNanos);
         scheduleConfirmation(delay.isNegative() ? Duration.ZERO : delay);
     }
 
@@ -124,9 +136,9 @@ final class ShardWriter {
             return;
         }
         if (shard.isOwnedBy(context.membership().getSelf(), assignment)) {
-            startGeneration();
+            startSession();
         } else {
-            scheduleConfirmation(MIN_GENERATION_INTERVAL);
+            scheduleConfirmation(MIN_SESSION_INTERVAL);
         }
     }
 }

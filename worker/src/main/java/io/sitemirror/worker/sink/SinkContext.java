@@ -7,8 +7,8 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.sink.fence.FenceContext;
 import io.sitemirror.worker.status.ProblemRegistry;
-import java.time.Duration;
 
 /** The I/O of a sink. The Kafka clients, {@code feed} and {@code syncs} call back on {@code scheduler}. */
 record SinkContext(
@@ -20,12 +20,7 @@ record SinkContext(
         SyncRecorder syncs,
         Membership membership,
         ProblemRegistry problems) {
-
-    /**
-     * Returns both the age up to which a timestamp counts as recent and the interval between keep-alive markers. Their
-     * sum is half of the producer expiration; the other half is slack for clock skew and missed markers.
-     */
-    Duration getRenewalInterval() {
-        return Duration.ofMillis(producer.getProducerExpirationMs() / 4);
+    FenceContext createFenceContext() {
+        return new FenceContext(scheduler, producer, transactions, reader, syncs);
     }
 }

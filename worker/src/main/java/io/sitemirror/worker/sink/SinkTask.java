@@ -9,6 +9,10 @@ import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.sink.fence.FenceContext;
+import io.sitemirror.worker.sink.fence.SinkShardId;
+import io.sitemirror.worker.sink.status.CatchUpTracker;
+import io.sitemirror.worker.sink.status.FlowCounters;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -35,12 +39,13 @@ final class SinkTask {
     /** The pending batches of the other stalled partitions keep at most this much memory. Dropping one fences its whole shard again. */
     private static final long MAX_STALLED_BATCHES_SIZE = 48 * 1024 * 1024;
 
-    private final Map<ShardId, ShardWriter> shards = new LinkedHashMap<>();
+    private final Map<SinkShardId, ShardWriter> shards = new LinkedHashMap<>();
     private final Map<String, FlowCounters> countersByOrigin = new TreeMap<>();
     private final Map<String, CatchUpTracker> catchUpTrackersByOrigin = new HashMap<>();
     private final Map<String, Integer> initialPartitionCounts = new HashMap<>();
     private final String site;
     private final SinkContext context;
+    private final FenceContext fenceContext;
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
     private final AppendScheduler appendScheduler;
@@ -60,6 +65,7 @@ final class SinkTask {
         this.config = config;
         this.catalog = catalog;
         Scheduler scheduler = context.scheduler();
+        fenceContext = context.createFenceContext();
         appendScheduler = new AppendScheduler(scheduler);
         subscriptions = List.of(
                 config.subscribe(scheduler, unused -> reconcileShards()),
@@ -91,9 +97,9 @@ final class SinkTask {
         reconciledAssignment = assignment;
         assignment.sinkOwners().keySet().forEach(this::getCounters);
         initialPartitionCounts.keySet().retainAll(topics.remoteTopics().keySet());
-        Map<ShardId, Map<TopicPartition, CopySettings>> ownedPartitions = new LinkedHashMap<>();
+        Map<SinkShardId, Map<TopicPartition, CopySettings>> ownedPartitions = new LinkedHashMap<>();
         topics.remoteTopics().values().forEach(topic -> addOwnedPartitions(topic, assignment, ownedPartitions));
-        for (ShardId shard : List.copyOf(shards.keySet())) {
+        for (SinkShardId shard : List.copyOf(shards.keySet())) {
             if (!ownedPartitions.containsKey(shard)) {
                 requireNonNull(shards.remove(shard)).close();
             }
@@ -102,14 +108,16 @@ final class SinkTask {
             takeoverStartNanos = context.scheduler().getNanoTime();
         }
         ownedPartitions.forEach((shard, partitions) -> shards.computeIfAbsent(
-                        shard, unused -> new ShardWriter(context, appendScheduler, getCounters(shard.origin()), shard))
+                        shard,
+                        unused -> new ShardWriter(
+                                context, fenceContext, appendScheduler, getCounters(shard.origin()), shard))
                 .updatePartitions(partitions));
     }
 
     private void addOwnedPartitions(
             RemoteTopic topic,
             SiteAssignment assignment,
-            Map<ShardId, Map<TopicPartition, CopySettings>> ownedPartitions) {
+            Map<SinkShardId, Map<TopicPartition, CopySettings>> ownedPartitions) {
         OriginTopic origin = topic.origin();
         int shardCount =
                 assignment.sinkOwners().getOrDefault(origin.site(), List.of()).size();
@@ -123,7 +131,8 @@ final class SinkTask {
         int initialPartitionCount =
                 initialPartitionCounts.computeIfAbsent(topic.name(), unused -> topic.partitionCount());
         for (int index = 0; index < topic.partitionCount(); index++) {
-            ShardId shard = new ShardId(origin.site(), SiteAssignment.getShard(origin.name(), index, shardCount));
+            SinkShardId shard =
+                    new SinkShardId(origin.site(), SiteAssignment.getShard(origin.name(), index, shardCount));
             if (shard.isOwnedBy(context.membership().getSelf(), assignment)) {
                 ownedPartitions
                         .computeIfAbsent(shard, unused -> new LinkedHashMap<>())
@@ -140,7 +149,7 @@ final class SinkTask {
 
     private void runMaintenance() {
         long nowNanos = context.scheduler().getNanoTime();
-        Duration renewalInterval = context.getRenewalInterval();
+        Duration renewalInterval = fenceContext.getRenewalInterval();
         long stalledSize = 0;
         long stalledBatchesSize = 0;
         for (ShardWriter shard : shards.values()) {
@@ -187,7 +196,7 @@ final class SinkTask {
         long backlogRecords = 0;
         long maxLagMs = 0;
         long retentionMarginMs = Long.MAX_VALUE;
-        for (Map.Entry<ShardId, ShardWriter> shard : shards.entrySet()) {
+        for (Map.Entry<SinkShardId, ShardWriter> shard : shards.entrySet()) {
             if (!shard.getKey().origin().equals(origin)) {
                 continue;
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
 import java.util.List;
 import java.util.stream.IntStream;

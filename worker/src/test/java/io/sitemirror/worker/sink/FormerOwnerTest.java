@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
+import io.sitemirror.worker.sink.fence.MarkerWriter;
+import io.sitemirror.worker.sink.fence.SinkShardId;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
 import java.time.Duration;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -14,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A worker that does not know of its successor receives the same records. */
 class FormerOwnerTest extends SinkScenario {
     private static final long OLD_TIMESTAMP = 1_000;
-    private static final String TRANSACTIONAL_ID = new ShardId(InMemoryOrigin.SITE, 0).getTransactionalId();
+    private static final String TRANSACTIONAL_ID = new SinkShardId(InMemoryOrigin.SITE, 0).getTransactionalId();
 
     @Test
     void doesNotFenceItsSuccessor() {

@@ -7,6 +7,8 @@ import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
+import io.sitemirror.worker.sink.fence.SinkShardId;
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
 import io.sitemirror.worker.testing.SimulatedTransactionCoordinator;
@@ -24,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka never completes a transaction of the shard's primary ID. */
 class IncompleteTransactionTest extends SinkScenario {
-    private static final String TRANSACTIONAL_ID = new ShardId(InMemoryOrigin.SITE, 0).getTransactionalId();
+    private static final String TRANSACTIONAL_ID = new SinkShardId(InMemoryOrigin.SITE, 0).getTransactionalId();
 
     private final SimulatedTransactionCoordinator coordinator = fixture.cluster.getCoordinator();
 

@@ -8,6 +8,8 @@ import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.TestRecords;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.sink.status.FlowCounters;
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.nio.ByteBuffer;

@@ -15,6 +15,8 @@ import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
 import io.sitemirror.worker.kafka.produce.IncompleteTransactions;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.sink.fence.SinkShardId;
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.EmbeddedKafka;
@@ -157,7 +159,7 @@ class SinkIT {
             for (int shard = 0; shard < owners.size(); shard++) {
                 IncompleteTransactions.commitWithRejectedMarker(
                         eventLoops.get(0),
-                        new ShardId(InMemoryOrigin.SITE, shard).getTransactionalId(),
+                        new SinkShardId(InMemoryOrigin.SITE, shard).getTransactionalId(),
                         rejectingPartition);
             }
 

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
+import io.sitemirror.worker.sink.fence.MarkerWriter;
+import io.sitemirror.worker.sink.fence.SinkShardId;
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
 import io.sitemirror.worker.testing.SimulatedTransactionCoordinator;
@@ -48,7 +51,7 @@ final class SinkSimulation {
             fixture.cluster
                     .getCoordinator()
                     .setNextEpoch(
-                            new ShardId(InMemoryOrigin.SITE, 0).getTransactionalId(),
+                            new SinkShardId(InMemoryOrigin.SITE, 0).getTransactionalId(),
                             MarkerWriter.FIRST_RESERVED_EPOCH - random.nextInt(4));
         }
         // A generator of its own leaves the faults of each seed as they are.

@@ -14,6 +14,7 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.SimulatedLog.Health;

@@ -11,6 +11,8 @@ import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
+import io.sitemirror.worker.sink.fence.SinkShardId;
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -157,7 +159,7 @@ class TakeoverValidationTest {
         TransactionClient client = fixture.cluster.createTransactionClient(fixture.simulation);
         log.setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
         client.initProducer(
-                new ShardId(InMemoryOrigin.SITE, 0).getTransactionalId(),
+                new SinkShardId(InMemoryOrigin.SITE, 0).getTransactionalId(),
                 Duration.ofSeconds(30),
                 producer -> client.addPartitions(
                         producer, List.of(new TopicPartition(SinkFixture.COPY, 0)), rejections -> {}, error -> {}),

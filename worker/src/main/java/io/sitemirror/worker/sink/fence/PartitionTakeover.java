@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
@@ -6,9 +6,9 @@ import io.sitemirror.worker.runtime.Cancellable;
 import java.util.function.Function;
 
 /** Fences or claims one partition, and then opens its offset syncs, which give the resume position. */
-final class PartitionTakeover implements Cancellable {
+public final class PartitionTakeover implements Cancellable {
     /** Receives the two steps' results. */
-    interface Listener {
+    public interface Listener {
         void onFenced(FenceScan.Result fence);
 
         void onRecovered(FenceScope scope, FenceScan.Result fence, long startNanos, PartitionRecorder recorder);
@@ -23,7 +23,7 @@ final class PartitionTakeover implements Cancellable {
     private boolean scanned;
     private boolean recovered;
 
-    PartitionTakeover(FenceScope scope, long misplacedOffset, long adoptedEndOffset, Listener listener) {
+    public PartitionTakeover(FenceScope scope, long misplacedOffset, long adoptedEndOffset, Listener listener) {
         this.scope = scope;
         this.listener = listener;
         startNanos = scope.context().scheduler().getNanoTime();
@@ -34,18 +34,18 @@ final class PartitionTakeover implements Cancellable {
         operation = claims ? new PartitionClaim(scope, scanFactory) : new EpochFence(scope, scanFactory);
     }
 
-    /** Returns whether the partition has the marker of the generation's own epoch. */
-    boolean isFenced() {
+    /** Returns whether the partition has the marker of the session's own epoch. */
+    public boolean isFenced() {
         return scanned && !claims;
     }
 
     /** Returns whether another takeover must replace this one. */
-    boolean isObsolete() {
+    public boolean isObsolete() {
         if (scanned && !recovered && scope.appender().getLeaderEpoch() > fenceLeaderEpoch) {
             // The new leader may lack the marker that the recovery reads up to.
             return true;
         }
-        return claims ? !scope.generation().isPrimaryStalled() : !scanned && needsClaim();
+        return claims ? !scope.session().isPrimaryStalled() : !scanned && needsClaim();
     }
 
     @Override
@@ -54,7 +54,7 @@ final class PartitionTakeover implements Cancellable {
     }
 
     private boolean needsClaim() {
-        return scope.generation().isPrimaryStalled() && scope.appender().findWriteError() == null;
+        return scope.session().isPrimaryStalled() && scope.appender().findWriteError() == null;
     }
 
     private void openSyncs(FenceScan.Result fence) {

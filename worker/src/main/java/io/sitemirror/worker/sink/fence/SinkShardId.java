@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
@@ -6,13 +6,13 @@ import java.util.List;
 import org.apache.kafka.common.Uuid;
 
 /** One shard of the copies of {@code origin}. */
-record ShardId(String origin, int index) {
+public record SinkShardId(String origin, int index) {
     /** Returns the primary transactional ID. Fencing depends on it, so it is a stored format. */
-    String getTransactionalId() {
+    public String getTransactionalId() {
         return "__sitemirror.sink." + origin + "." + index;
     }
 
-    /** Returns the backfill transactional ID of the generation with this primary identity. It is a stored format too. */
+    /** Returns the backfill transactional ID of the session with this primary identity. It is a stored format too. */
     String getBackfillId(long primaryProducerId, int primaryEpoch) {
         return getTransactionalId() + ".backfill-" + primaryProducerId + "-" + primaryEpoch;
     }
@@ -22,7 +22,7 @@ record ShardId(String origin, int index) {
         return getTransactionalId() + ".claim-" + Uuid.randomUuid();
     }
 
-    boolean isOwnedBy(WorkerInfo worker, SiteAssignment assignment) {
+    public boolean isOwnedBy(WorkerInfo worker, SiteAssignment assignment) {
         List<WorkerInfo> owners = assignment.sinkOwners().getOrDefault(origin, List.of());
         return index < owners.size() && owners.get(index).equals(worker);
     }

@@ -1,20 +1,20 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.status;
 
 /** What this worker has appended for one origin since it started. */
-final class FlowCounters {
+public final class FlowCounters {
     private long recordCount;
     private long byteCount;
 
-    void addRecord(int size) {
+    public void addRecord(int size) {
         recordCount++;
         byteCount += size;
     }
 
-    long getRecordCount() {
+    public long getRecordCount() {
         return recordCount;
     }
 
-    long getByteCount() {
+    public long getByteCount() {
         return byteCount;
     }
 }

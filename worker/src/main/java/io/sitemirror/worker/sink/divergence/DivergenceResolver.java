@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.divergence;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.OtherLastRecord;
@@ -9,30 +9,46 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Decides from the copy where a {@link RecordQueue} continues after a {@link Divergence}. See journal/restored-origin.md. */
-final class DivergenceResolver implements Cancellable {
+/** Decides from the copy where a partition continues after a {@link Divergence}. See journal/restored-origin.md. */
+public final class DivergenceResolver implements Cancellable {
     /** The offsets that sinks have written, whether the topic is compacted, and the last record at the fence, which the copy may no longer have. */
-    record Copy(
+    public record Copy(
             long startOffset,
             long endOffset,
             boolean compacted,
             @Nullable RecordFingerprint fencedLastRecord,
             PartitionRecorder recorder) {}
 
-    private final FenceScope scope;
-    private final RecordQueue queue;
+    /** The subscriber that received the divergence. */
+    public interface Subscriber {
+        @Nullable
+        RecordFingerprint getLastRecord();
+
+        /** Continues at the same position, which later subscriptions validate by {@code record}. */
+        void acceptLastRecord(OtherLastRecord record, boolean verified);
+
+        /** Continues at {@code resumePosition}, and reports the origin's loss of the given offsets. */
+        void resolveDivergence(
+                OriginPosition resumePosition,
+                @Nullable RecordFingerprint lastCommonRecord,
+                long firstLostOffset,
+                long lostEndOffset);
+    }
+
+    private final SearchScope scope;
+    private final Subscriber subscriber;
     private final Copy copy;
     private final Runnable beforeResolution;
     private @Nullable DivergenceSearch search;
 
-    DivergenceResolver(FenceScope scope, RecordQueue queue, Copy copy, Runnable beforeResolution) {
+    public DivergenceResolver(SearchScope scope, Subscriber subscriber, Copy copy, Runnable beforeResolution) {
         this.scope = scope;
-        this.queue = queue;
+        this.subscriber = subscriber;
         this.copy = copy;
         this.beforeResolution = beforeResolution;
     }
 
-    void start(Divergence divergence) {
+    public void start(Divergence divergence) {
         OtherLastRecord otherLastRecord = divergence.otherLastRecord();
         startSearch(divergence, result -> {
             if (otherLastRecord != null) {
@@ -40,7 +56,7 @@ final class DivergenceResolver implements Cancellable {
                 return;
             }
             beforeResolution.run();
-            queue.resolveDivergence(
+            subscriber.resolveDivergence(
                     result.resumePosition(),
                     result.lastCommonRecord(),
                     result.firstLostOffset(),
@@ -54,7 +70,7 @@ final class DivergenceResolver implements Cancellable {
     }
 
     private void startSearch(Divergence divergence, Consumer<DivergenceSearch.Result> onResult) {
-        search = new DivergenceSearch(scope, queue.getOrigin(), divergence, onResult);
+        search = new DivergenceSearch(scope, divergence, onResult);
         search.start(
                 copy.startOffset(),
                 copy.endOffset(),
@@ -69,7 +85,7 @@ final class DivergenceResolver implements Cancellable {
                 || other.getOffset() < copy.recorder().getStreamStartOffset();
         if (verified || mayHaveBeenRemoved(other, copied)) {
             beforeResolution.run();
-            queue.acceptLastRecord(other, verified);
+            subscriber.acceptLastRecord(other, verified);
         } else {
             start(new Divergence(
                     position, new OriginPosition(position.topicId(), OriginPosition.UNKNOWN_EPOCH, other.getOffset())));
@@ -84,7 +100,7 @@ final class DivergenceResolver implements Cancellable {
         if (copied != null && copied.coordinates().offset() == other.getOffset()) {
             return false;
         }
-        RecordFingerprint claimed = queue.getLastRecord();
+        RecordFingerprint claimed = subscriber.getLastRecord();
         boolean followsClaimedRecord = claimed == null
                 || claimed.isUnknown()
                 || other.getOffset() > claimed.coordinates().offset();

@@ -1,10 +1,10 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a generation excludes its predecessors from one partition.
+ * How a session excludes its predecessors from one partition.
  *
  * @param markerWriter the primary writer, or that of a {@link PartitionClaim}
  * @param primary the identity of the primary ID that writes the batches

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,19 +23,19 @@ import org.jspecify.annotations.Nullable;
  * Holds one epoch of a transactional ID, and ends empty transactions over the partitions that request a marker.
  * Unwritable partitions wait for a later transaction, because one of them would block the transactional ID.
  */
-final class MarkerWriter {
+public final class MarkerWriter {
     /**
      * Epochs from here on write markers but no records. The coordinator replaces the producer ID after epoch 32,766,
      * and a marker of the new ID would not fence the old one.
      */
-    static final short FIRST_RESERVED_EPOCH = 32_700;
+    public static final short FIRST_RESERVED_EPOCH = 32_700;
 
     private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(200);
 
     private final Set<Request> requests = new LinkedHashSet<>();
     private final List<IdentityWaiter> identityWaiters = new ArrayList<>();
-    private final SinkContext context;
+    private final FenceContext context;
     private final String transactionalId;
     private final boolean commits;
     private final Consumer<String> onEpochLost;
@@ -49,7 +49,7 @@ final class MarkerWriter {
      * @param commits whether the transactions are committed or aborted
      * @param onEpochLost receives the reason why the epoch became unusable
      */
-    MarkerWriter(SinkContext context, String transactionalId, boolean commits, Consumer<String> onEpochLost) {
+    MarkerWriter(FenceContext context, String transactionalId, boolean commits, Consumer<String> onEpochLost) {
         this.context = context;
         this.transactionalId = transactionalId;
         this.commits = commits;
@@ -79,7 +79,7 @@ final class MarkerWriter {
         return identity != null && identity.producerId() == producerId;
     }
 
-    boolean hasWritten(LogBatch batch) {
+    public boolean hasWritten(LogBatch batch) {
         return identity != null && batch.isWrittenBy(identity);
     }
 
@@ -115,7 +115,7 @@ final class MarkerWriter {
         });
     }
 
-    void close() {
+    public void close() {
         closed = true;
         requests.clear();
     }

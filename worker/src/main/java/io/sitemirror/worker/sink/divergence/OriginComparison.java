@@ -1,7 +1,6 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.divergence;
 
 import io.sitemirror.client.OriginHeader;
-import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.FeedListener;
 import io.sitemirror.worker.feed.FeedSubscription;
@@ -27,22 +26,18 @@ final class OriginComparison implements FeedListener, Cancellable {
     private final Cancellable endCheck;
 
     OriginComparison(
-            SinkContext context,
-            OriginPartition origin,
-            LogRecord copied,
-            OriginHeader header,
-            Consumer<Optional<OriginPosition>> onResult) {
+            SearchScope scope, LogRecord copied, OriginHeader header, Consumer<Optional<OriginPosition>> onResult) {
         this.copied = copied;
         this.header = header;
         this.onResult = onResult;
-        subscription = context.feed()
+        subscription = scope.feed()
                 .resume(
-                        origin,
+                        scope.origin(),
                         new OriginPosition(header.topicId(), OriginPosition.UNKNOWN_EPOCH, header.offset()),
                         this);
         long subscribedNanos = subscription.getCaughtUpNanos();
         // A stream that starts at the end of the log has no event.
-        endCheck = context.scheduler().scheduleRepeatedly(END_CHECK_INTERVAL, () -> {
+        endCheck = scope.scheduler().scheduleRepeatedly(END_CHECK_INTERVAL, () -> {
             if (subscription.getCaughtUpNanos() > subscribedNanos) {
                 finish(Optional.empty());
             }

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +8,7 @@ import io.sitemirror.worker.kafka.produce.AppendListener;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends to a partition that this generation has fenced, one batch at a time.
+ * Appends to a partition that this session has fenced, one batch at a time.
  *
  * <p>Invariants:
  *
@@ -31,18 +32,18 @@ import org.jspecify.annotations.Nullable;
  *       new leader epoch and a long pause each cause a {@link GapScan} before the next attempt.
  *   <li>The primary ID writes only recent timestamps. After the first other batch, the backfill ID writes all batches.
  *   <li>A batch with an unknown outcome is sent again only while the broker is certain to deduplicate it: unchanged, with
- *       the primary ID and a recent timestamp. Otherwise the generation ends, and its successor fences the attempt.
+ *       the primary ID and a recent timestamp. Otherwise the session ends, and its successor fences the attempt.
  *   <li>The first batch after a {@link PartitionClaim} counts only once it has been read, because the broker also acknowledges it if a predecessor's batch has the same sequences.
  * </ul>
  */
-final class FencedLog implements AppendListener {
+public final class FencedLog implements AppendListener {
     /** The backfill ID's own state may have expired, so after this idle time its writer looks for a successor first. */
     private static final Duration MAX_BACKFILL_IDLE_TIME = Duration.ofSeconds(10);
     /** The time within which a committed marker is normally readable. */
     private static final Duration MARKER_DELAY = Duration.ofMillis(500);
 
-    /** Each operation ends with {@link #onIdle}, {@link #onFailure} or the end of the generation. */
-    interface Listener {
+    /** Each operation ends with {@link #onIdle}, {@link #onFailure} or the end of the session. */
+    public interface Listener {
         /** The pending batch is in the log. {@link #onIdle} follows. */
         void onRecordsAppended(ProduceBatch batch, long baseOffset);
 
@@ -78,12 +79,12 @@ final class FencedLog implements AppendListener {
     /** The batch that is in flight or may have been appended. */
     private @Nullable ProduceBatch pendingBatch;
 
-    private @Nullable RecordSelection pendingRecords;
+    private @Nullable PendingRecords pendingRecords;
     private boolean outcomeUnknown;
     private boolean closed;
 
     /** Creates a log whose fence began at {@code fenceStartNanos}. */
-    FencedLog(
+    public FencedLog(
             FenceScope scope,
             FenceScan.Result fence,
             long fenceStartNanos,
@@ -110,32 +111,32 @@ final class FencedLog implements AppendListener {
     }
 
     /** Returns whether the log may differ from what is known here. */
-    boolean needsVerification() {
+    public boolean needsVerification() {
         return verificationRequired || scope.appender().getLeaderEpoch() != verifiedLeaderEpoch;
     }
 
     /** Returns whether a batch with an unknown outcome awaits {@link #verifyLog}, which also retries it. */
-    boolean hasPendingBatch() {
+    public boolean hasPendingBatch() {
         return pendingBatch != null;
     }
 
-    int getPendingRecordCount() {
+    public int getPendingRecordCount() {
         return pendingBatch == null ? 0 : pendingBatch.recordCount();
     }
 
-    void verifyLog() {
+    public void verifyLog() {
         scanLog(-1);
     }
 
     /** Appends {@code records}, or does what must precede that and becomes idle without appending them. */
-    void appendRecords(RecordSelection records) {
+    public void appendRecords(PendingRecords records) {
         long nowNanos = scheduler.getNanoTime();
         long idleNanos = nowNanos - operationStartNanos;
         if (idleNanos > scope.context().getRenewalInterval().toNanos()
                 || (isBackfilling() && idleNanos > MAX_BACKFILL_IDLE_TIME.toNanos())) {
             verifyLog();
         } else if (unreadEntriesRemoved) {
-            scope.requestSuccessor("lost unread entries, which may have been a claim");
+            scope.restartProducerSession("lost unread entries, which may have been a claim");
         } else if (claimed && !isRecent(records.getMaxTimestamp())) {
             listener.onFailure(new ConcurrentTransactionsException(
                     "Records with old timestamps wait until Kafka completes the transaction of "
@@ -146,10 +147,10 @@ final class FencedLog implements AppendListener {
         } else if (!isBackfilling() && !isRecent(records.getMaxTimestamp())) {
             switchToBackfillId();
         } else if (isBackfilling() && producer.epoch() != 0) {
-            scope.requestSuccessor("needs an unused backfill ID");
+            scope.restartProducerSession("needs an unused backfill ID");
         } else {
             if (nextSequence == 0 || sequenceShared) {
-                scope.generation().markWritten(scope.appender().getPartition().topicPartition());
+                scope.session().markWritten(scope.appender().getPartition().topicPartition());
             }
             operationStartNanos = nowNanos;
             pendingRecords = records;
@@ -159,7 +160,7 @@ final class FencedLog implements AppendListener {
     }
 
     /** Repeats the fence markers before the broker expires them or their transactional IDs. */
-    void renewMarkersIfDue(long nowNanos, Duration renewalInterval) {
+    public void renewMarkersIfDue(long nowNanos, Duration renewalInterval) {
         if (nowNanos - renewalNanos >= renewalInterval.toNanos()) {
             renewalNanos = nowNanos;
             renewals.forEach(Cancellable::cancel);
@@ -170,7 +171,7 @@ final class FencedLog implements AppendListener {
         }
     }
 
-    void close() {
+    public void close() {
         closed = true;
         scan.cancel();
         renewals.forEach(Cancellable::cancel);
@@ -192,7 +193,7 @@ final class FencedLog implements AppendListener {
             if (baseOffset < copiedEndOffset) {
                 listener.onBatchMisplaced(baseOffset);
             }
-            scope.requestSuccessor("acknowledged offset " + baseOffset + " instead of " + end.offset());
+            scope.restartProducerSession("acknowledged offset " + baseOffset + " instead of " + end.offset());
         }
     }
 
@@ -208,7 +209,7 @@ final class FencedLog implements AppendListener {
         if (error instanceof InvalidProducerEpochException
                 || error instanceof OutOfOrderSequenceException
                 || (outcomeUnknown && !(error instanceof RetriableException))) {
-            scope.requestSuccessor("rejected a batch: " + error.getMessage());
+            scope.restartProducerSession("rejected a batch: " + error.getMessage());
         } else {
             verificationRequired |= error instanceof RetriableException;
             listener.onFailure(error);
@@ -237,7 +238,7 @@ final class FencedLog implements AppendListener {
     }
 
     private void switchToBackfillId() {
-        MarkerWriter writer = scope.generation().getBackfillWriter(primary.producerId(), primary.epoch());
+        MarkerWriter writer = scope.session().getBackfillWriter(primary.producerId(), primary.epoch());
         GapScan gapScan = startScan(result -> {
             unreadEntriesRemoved |= result.entriesRemoved();
             producer = writer.getIdentity();
@@ -284,7 +285,7 @@ final class FencedLog implements AppendListener {
                 && isRecent(requireNonNull(pendingRecords).getMaxTimestamp())) {
             scope.appender().append(pendingBatch, this);
         } else {
-            scope.requestSuccessor("has a batch with an unknown outcome that the broker might not deduplicate");
+            scope.restartProducerSession("has a batch with an unknown outcome that the broker might not deduplicate");
         }
     }
 

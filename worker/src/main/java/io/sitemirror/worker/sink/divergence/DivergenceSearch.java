@@ -1,7 +1,6 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.divergence;
 
 import io.sitemirror.client.OriginHeader;
-import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -30,8 +29,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
     /** The next subscription validates {@code lastCommonRecord}, in case the reported epoch was reused. */
     record Result(OriginPosition resumePosition, @Nullable RecordFingerprint lastCommonRecord, long firstLostOffset) {}
 
-    private final FenceScope scope;
-    private final OriginPartition origin;
+    private final SearchScope scope;
     private final Divergence divergence;
     private final Consumer<Result> onResult;
 
@@ -50,9 +48,8 @@ final class DivergenceSearch implements LogListener, Cancellable {
     private Runnable comparingSearch = () -> {};
     private Cancellable operation = () -> {};
 
-    DivergenceSearch(FenceScope scope, OriginPartition origin, Divergence divergence, Consumer<Result> onResult) {
+    DivergenceSearch(SearchScope scope, Divergence divergence, Consumer<Result> onResult) {
         this.scope = scope;
-        this.origin = origin;
         this.divergence = divergence;
         this.onResult = onResult;
         commonEnd = divergence.reported();
@@ -65,7 +62,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
     void start(long copyStartOffset, long copyEndOffset, long streamStartOffset, List<Long> segmentStarts) {
         segmentStartOffsets = segmentStarts;
         comparingSearch = () -> {
-            DivergenceSearch search = new DivergenceSearch(scope, origin, divergence.withoutEpoch(), onResult);
+            DivergenceSearch search = new DivergenceSearch(scope, divergence.withoutEpoch(), onResult);
             operation = search;
             search.start(copyStartOffset, copyEndOffset, streamStartOffset, segmentStarts);
         };
@@ -132,13 +129,8 @@ final class DivergenceSearch implements LogListener, Cancellable {
                 probeOffset = segmentStart < endOffset ? Math.max(probeOffset, segmentStart) : probeOffset;
             }
             distance = Math.min(2 * distance, endOffset);
-            operation = scope.context()
-                    .reader()
-                    .openCursor(
-                            scope.appender().getPartition(),
-                            LogPosition.ofOffset(probeOffset),
-                            IsolationLevel.READ_UNCOMMITTED,
-                            this);
+            operation = scope.reader()
+                    .openCursor(scope.copy(), LogPosition.ofOffset(probeOffset), IsolationLevel.READ_UNCOMMITTED, this);
             return;
         }
         OriginPosition position = endsWithinReportedEpoch ? divergence.reported() : commonEnd;
@@ -160,8 +152,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
             startOffset = record.offset() + 1;
             continueSearch();
         } else if (divergence.mayReuseEpochs()) {
-            operation = new OriginComparison(
-                    scope.context(), origin, record, header, position -> narrowRange(record, header, position));
+            operation = new OriginComparison(scope, record, header, position -> narrowRange(record, header, position));
         } else {
             narrowRange(
                     record,

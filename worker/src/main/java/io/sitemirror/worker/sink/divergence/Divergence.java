@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.divergence;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  *     unknown if the origin's epochs have decreased.
  * @param otherLastRecord if present, the histories differ only if this record was never copied
  */
-record Divergence(
+public record Divergence(
         OriginPosition previous,
         OriginPosition reported,
         @Nullable OtherLastRecord otherLastRecord) {
-    Divergence(OriginPosition previous, OriginPosition reported) {
+    public Divergence(OriginPosition previous, OriginPosition reported) {
         this(previous, reported, null);
     }
 

@@ -1,10 +1,10 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.status;
 
 import io.sitemirror.worker.feed.FeedSubscription;
 import org.jspecify.annotations.Nullable;
 
 /** The latest time for which everything then readable at the origin is known to have left a {@link RecordQueue}. */
-final class CaughtUpClock {
+public final class CaughtUpClock {
     private @Nullable FeedSubscription subscription;
     private long subscribedNanos;
     private long receivedAllNanos;
@@ -12,31 +12,31 @@ final class CaughtUpClock {
     private long sampledReceivedAllNanos;
     private int sampledEntryCount;
 
-    CaughtUpClock(long nowNanos) {
+    public CaughtUpClock(long nowNanos) {
         receivedAllNanos = nowNanos;
         copiedAllNanos = nowNanos;
     }
 
-    long getCaughtUpNanos(int entryCount) {
+    public long getCaughtUpNanos(int entryCount) {
         return entryCount == 0 ? getReceivedAllNanos() : copiedAllNanos;
     }
 
-    void onSubscribed(FeedSubscription newSubscription) {
+    public void onSubscribed(FeedSubscription newSubscription) {
         subscription = newSubscription;
         subscribedNanos = newSubscription.getCaughtUpNanos();
     }
 
-    void beforeUnsubscribe() {
+    public void beforeUnsubscribe() {
         receivedAllNanos = getReceivedAllNanos();
         subscription = null;
     }
 
-    void beforeEntryAdded(int entryCount) {
+    public void beforeEntryAdded(int entryCount) {
         copiedAllNanos = getCaughtUpNanos(entryCount);
     }
 
     /** A busy partition's queue is never empty, so a sample takes effect once the entries before it are appended. */
-    void beforeHeadRemoved(int entryCount) {
+    public void beforeHeadRemoved(int entryCount) {
         if (sampledEntryCount == 0) {
             sampledEntryCount = entryCount;
             sampledReceivedAllNanos = getReceivedAllNanos();
@@ -47,7 +47,7 @@ final class CaughtUpClock {
     }
 
     /** There is no subscription. Dropped entries no longer count as received. */
-    void beforeEntriesDropped(int entryCount) {
+    public void beforeEntriesDropped(int entryCount) {
         receivedAllNanos = getCaughtUpNanos(entryCount);
         sampledEntryCount = 0;
     }

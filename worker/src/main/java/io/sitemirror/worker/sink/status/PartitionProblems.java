@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.status;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
@@ -18,15 +18,15 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /** What stops one partition, and what it has lost, as operators see it. */
-final class PartitionProblems {
-    static final String BLOCKED = "partition_blocked";
+public final class PartitionProblems {
+    public static final String BLOCKED = "partition_blocked";
     static final String OFFSETS_DELETED = "offsets_deleted";
-    static final String ORIGIN_DIVERGED = "origin_diverged";
-    static final String ORIGIN_UNVERIFIED = "origin_unverified";
-    static final String ORIGIN_RECREATED = "origin_recreated";
-    static final String COPY_TRUNCATED = "copy_truncated";
-    static final String DUPLICATE_RECORDS = "duplicate_records";
-    static final String POSSIBLE_DUPLICATES = "possible_duplicates";
+    public static final String ORIGIN_DIVERGED = "origin_diverged";
+    public static final String ORIGIN_UNVERIFIED = "origin_unverified";
+    public static final String ORIGIN_RECREATED = "origin_recreated";
+    public static final String COPY_TRUNCATED = "copy_truncated";
+    public static final String DUPLICATE_RECORDS = "duplicate_records";
+    public static final String POSSIBLE_DUPLICATES = "possible_duplicates";
 
     /** A retriable error is reported only after this time, which exceeds a leader election. */
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
@@ -36,7 +36,7 @@ final class PartitionProblems {
             "Deduplicate by the " + OriginHeader.KEY + " header, or delete the copy so that it is rebuilt.";
 
     /** Offsets of a copy that were deleted before they were in the offset syncs, as found at {@code foundNanos}. */
-    record DeletedTail(long startOffset, long endOffset, long foundNanos) {}
+    public record DeletedTail(long startOffset, long endOffset, long foundNanos) {}
 
     private final Map<String, Cancellable> incidentTimers = new HashMap<>();
     private final Scheduler scheduler;
@@ -48,43 +48,43 @@ final class PartitionProblems {
     private long acceptedEndOffset;
     private boolean blocked;
 
-    PartitionProblems(Scheduler scheduler, ProblemRegistry registry, TopicPartition partition) {
+    public PartitionProblems(Scheduler scheduler, ProblemRegistry registry, TopicPartition partition) {
         this.scheduler = scheduler;
         this.registry = registry;
         subject = partition.toString();
     }
 
-    void setError(KafkaException newError) {
+    public void setError(KafkaException newError) {
         if (error == null) {
             firstErrorNanos = scheduler.getNanoTime();
         }
         error = newError;
     }
 
-    void clearError() {
+    public void clearError() {
         error = null;
     }
 
     /** Notes a record of another application at {@code offset}; -1 has no effect. */
-    void addForeignRecord(long offset) {
+    public void addForeignRecord(long offset) {
         foreignOffset = Math.max(foreignOffset, offset);
     }
 
     /** Stops treating the known foreign records below {@code offset} as a reason to block. */
-    void acceptForeignRecordsBefore(long offset) {
+    public void acceptForeignRecordsBefore(long offset) {
         acceptedEndOffset = Math.max(acceptedEndOffset, Math.min(offset, foreignOffset + 1));
     }
 
-    boolean hasForeignRecord() {
+    public boolean hasForeignRecord() {
         return foreignOffset >= acceptedEndOffset;
     }
 
-    boolean isBlocked() {
+    public boolean isBlocked() {
         return blocked;
     }
 
     /** Reports or clears {@link #BLOCKED}. {@code originOffset} is that of the next record, or -1. */
-    void publishState(long originOffset, int maxMessageBytes) {
+    public void publishState(long originOffset, int maxMessageBytes) {
         if (error != null
                 && (!(unwrap(error) instanceof RetriableException)
                         || scheduler.getNanoTime() - firstErrorNanos >= GRACE_PERIOD.toNanos())) {
@@ -108,7 +108,7 @@ final class PartitionProblems {
         }
     }
 
-    void reportOffsetsDeleted(long firstOffset, long endOffset) {
+    public void reportOffsetsDeleted(long firstOffset, long endOffset) {
         registry.countLostOffsets(OFFSETS_DELETED, Math.max(0, endOffset - firstOffset));
         reportIncident(
                 OFFSETS_DELETED,
@@ -117,7 +117,7 @@ final class PartitionProblems {
                 "Raise the origin topic's retention above the longest outage plus its recovery time.");
     }
 
-    void reportDivergence(long firstOffset, long endOffset) {
+    public void reportDivergence(long firstOffset, long endOffset) {
         registry.countLostOffsets(ORIGIN_DIVERGED, Math.max(0, endOffset - firstOffset));
         reportIncident(
                 ORIGIN_DIVERGED,
@@ -126,7 +126,7 @@ final class PartitionProblems {
                 "Run `sitemirror check` at the origin site and correct its durability settings.");
     }
 
-    void reportUnverifiedOffsets(long firstOffset, long endOffset) {
+    public void reportUnverifiedOffsets(long firstOffset, long endOffset) {
         reportIncident(
                 ORIGIN_UNVERIFIED,
                 "Retention or compaction has removed the records that could show whether origin offsets %d to %d were copied."
@@ -134,7 +134,7 @@ final class PartitionProblems {
                 "If the origin was restored from a snapshot, delete the copy so that it is rebuilt. Otherwise no record is missing.");
     }
 
-    void reportOriginRecreated(OriginPosition previous, OriginPosition start) {
+    public void reportOriginRecreated(OriginPosition previous, OriginPosition start) {
         reportIncident(
                 ORIGIN_RECREATED,
                 "The origin topic's ID changed from %s, copied up to offset %d, to %s. The new topic's records follow in the same copy."
@@ -142,7 +142,7 @@ final class PartitionProblems {
                 "Delete the copy if its consumers must not read the previous topic's records.");
     }
 
-    void reportCopyTruncated(long firstOffset, long endOffset) {
+    public void reportCopyTruncated(long firstOffset, long endOffset) {
         registry.countLostOffsets(COPY_TRUNCATED, Math.max(0, endOffset - firstOffset));
         reportIncident(
                 COPY_TRUNCATED,
@@ -151,11 +151,11 @@ final class PartitionProblems {
                 "Run `sitemirror check` at this site and correct its durability settings.");
     }
 
-    void reportDuplicates(String cause) {
+    public void reportDuplicates(String cause) {
         reportIncident(DUPLICATE_RECORDS, cause, DUPLICATES_FIX);
     }
 
-    void reportPossibleDuplicates(DeletedTail tail, long originOffset) {
+    public void reportPossibleDuplicates(DeletedTail tail, long originOffset) {
         reportIncident(
                 POSSIBLE_DUPLICATES,
                 "The copy's offsets %d to %d were deleted before they were in the offset syncs. Unless they held only markers, their records are copied again, from origin offset %d on."
@@ -164,7 +164,7 @@ final class PartitionProblems {
     }
 
     /** Clears {@link #BLOCKED}. Incidents stay until they expire, because the next owner cannot detect them again. */
-    void close() {
+    public void close() {
         registry.clear(BLOCKED, subject);
     }
 

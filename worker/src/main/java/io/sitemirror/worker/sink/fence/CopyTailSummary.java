@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.feed.RecordFingerprint;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An origin header does not make a batch a copied one: an application can forward the header, and a log that lost its tail can accept a batch after a gap. A copied batch follows, with no other copied batch in between, a claim marker, or a marker or a copied batch of the same producer ID and epoch. Where retention or compaction has removed that predecessor, any marker of the producer ID suffices, because no stock producer writes both markers and non-transactional batches.
  */
-final class LogTail {
+public final class CopyTailSummary {
     private record Producer(long id, short epoch) {}
 
     private final Set<Long> unfencedProducerIds = new HashSet<>();
@@ -51,7 +51,7 @@ final class LogTail {
      * @param startsCopy whether no sink has written below {@code startOffset}
      * @param misplacedOffset base offset of a batch that is known to follow a gap, or -1
      */
-    LogTail(long startOffset, boolean startsCopy, long primaryProducerId, long misplacedOffset) {
+    CopyTailSummary(long startOffset, boolean startsCopy, long primaryProducerId, long misplacedOffset) {
         this.startsCopy = startsCopy;
         this.misplacedOffset = misplacedOffset;
         nextOffset = startOffset;
@@ -60,7 +60,7 @@ final class LogTail {
     }
 
     /** Starts a summary as if the batch of {@code stored} and its predecessor had been added. */
-    LogTail(StoredTail stored, long primaryProducerId) {
+    CopyTailSummary(StoredTail stored, long primaryProducerId) {
         this(stored.end().offset(), false, primaryProducerId, -1);
         markerProducerIds.add(stored.producerId());
         setLastBatch(new Producer(stored.producerId(), stored.producerEpoch()));
@@ -109,7 +109,7 @@ final class LogTail {
         }
     }
 
-    long getNextOffset() {
+    public long getNextOffset() {
         return nextOffset;
     }
 
@@ -124,18 +124,18 @@ final class LogTail {
     }
 
     /** Returns the offset after the last copied batch, or 0 if there is none. */
-    long getCopiedEndOffset() {
+    public long getCopiedEndOffset() {
         return isLastProducerIdentified() ? lastBatchEndOffset : identifiedEndOffset;
     }
 
     /** Returns the last copied record, or null if it is gone. */
     @Nullable
-    RecordFingerprint getLastRecord() {
+    public RecordFingerprint getLastRecord() {
         return isLastProducerIdentified() ? lastRecord : null;
     }
 
     /** Passes the last copied record, if it is known, to {@code recorder}. */
-    void recordLastRecord(PartitionRecorder recorder) {
+    public void recordLastRecord(PartitionRecorder recorder) {
         RecordFingerprint record = getLastRecord();
         if (record != null && lastProducer != null) {
             recorder.recordLastRecord(lastBatchEndOffset - 1, lastProducer.id(), lastProducer.epoch(), record);
@@ -143,13 +143,13 @@ final class LogTail {
     }
 
     /** Returns the offset of the last record that another application wrote, or -1. */
-    long getForeignOffset() {
+    public long getForeignOffset() {
         long offset = Math.max(foreignOffset, findUnexpectedOffset(false));
         return isLastProducerIdentified() ? offset : Math.max(offset, lastBatchEndOffset - 1);
     }
 
     /** Returns the last offset of a sink's batch that does not continue the copy, or -1. */
-    long getMisplacedOffset() {
+    public long getMisplacedOffset() {
         return findUnexpectedOffset(true);
     }
 

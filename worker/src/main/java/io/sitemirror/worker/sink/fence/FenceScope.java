@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
@@ -10,19 +10,23 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 
 /**
- * One partition within one generation.
+ * One partition within one session.
  *
  * @param onError receives failures that are being retried
  */
-record FenceScope(
-        SinkContext context, ShardGeneration generation, PartitionAppender appender, Consumer<KafkaException> onError) {
-    /** Ends the generation because of {@code event}, a clause whose subject is the partition. */
-    void requestSuccessor(String event) {
-        generation.requestSuccessor(appender.getPartition().topicPartition() + " " + event);
+public record FenceScope(ProducerSession session, PartitionAppender appender, Consumer<KafkaException> onError) {
+    public FenceContext context() {
+        return session.getContext();
+    }
+
+    /** Ends the session because of {@code event}, a clause whose subject is the partition. */
+    public void restartProducerSession(String event) {
+        session.restartProducerSession(appender.getPartition().topicPartition() + " " + event);
     }
 
     Cancellable findHighWatermark(Consumer<Long> onResult) {
-        return context.reader()
+        return context()
+                .reader()
                 .listOffset(
                         appender.getPartition().topicPartition(),
                         LogReader.LATEST_TIMESTAMP,
@@ -32,6 +36,6 @@ record FenceScope(
     }
 
     Cancellable findProducerStates(Consumer<Map<Long, ProducerState>> onResult) {
-        return context.reader().findProducerStates(appender.getPartition().topicPartition(), onResult, onError);
+        return context().reader().findProducerStates(appender.getPartition().topicPartition(), onResult, onError);
     }
 }

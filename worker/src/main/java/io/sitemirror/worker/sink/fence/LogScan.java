@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -72,16 +72,16 @@ abstract class LogScan implements LogListener, Cancellable {
         return cancelled;
     }
 
-    /** Cancels this scan and ends the generation. */
+    /** Cancels this scan and ends the session. */
     final void abort(String event) {
         cancel();
-        scope.requestSuccessor(event);
+        scope.restartProducerSession(event);
     }
 
-    /** Ends the generation if {@code batch} is another one's claim marker, and returns whether it is. */
+    /** Ends the session if {@code batch} is another one's claim marker, and returns whether it is. */
     final boolean abortIfClaimed(LogBatch batch) {
         boolean claimed =
-                PartitionClaim.isClaimMarker(batch) && !scope.generation().hasProducerId(batch.producerId());
+                PartitionClaim.isClaimMarker(batch) && !scope.session().hasProducerId(batch.producerId());
         if (claimed) {
             abort("was claimed by another owner at offset " + batch.baseOffset());
         }

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
@@ -6,7 +6,7 @@ import io.sitemirror.worker.runtime.Cancellable;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Fences one partition with the generation's own primary epoch. */
+/** Fences one partition with the session's own primary epoch. */
 final class EpochFence implements Cancellable {
     private final FenceScope scope;
     private final MarkerWriter writer;
@@ -17,7 +17,7 @@ final class EpochFence implements Cancellable {
     EpochFence(FenceScope scope, Function<FencePlan, FenceScan> scanFactory) {
         this.scope = scope;
         this.scanFactory = scanFactory;
-        writer = scope.generation().getPrimaryWriter();
+        writer = scope.session().getPrimaryWriter();
         // This also proves that the leader has created the log. An earlier marker can stall the coordinator.
         operation = scope.findHighWatermark(this::findProducerStates);
     }
@@ -38,7 +38,7 @@ final class EpochFence implements Cancellable {
         ProducerIdentity primary = writer.getIdentity();
         ProducerState state = states.get(primary.producerId());
         if (state != null && state.epoch() >= primary.epoch()) {
-            scope.requestSuccessor("already has producer epoch " + state.epoch());
+            scope.restartProducerSession("already has producer epoch " + state.epoch());
         } else {
             operation = scanFactory.apply(new FencePlan(writer, primary, 0, primary.epoch() - 1, endOffset, null));
         }

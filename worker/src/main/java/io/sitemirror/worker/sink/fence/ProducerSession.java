@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.util.ArrayDeque;
@@ -17,30 +17,35 @@ import org.apache.kafka.common.TopicPartition;
  * One epoch of a shard's primary transactional ID, and the backfill and claim IDs that it has initialized.
  *
  * <p>A broker expires a producer by its last batch's timestamp, and then accepts any epoch. The primary ID therefore
- * writes only batches with a recent timestamp. Other batches use a backfill ID that no other generation writes records with, and only its epoch 0. A successor's marker for that ID thus stays its last entry, with a current timestamp. See {@code journal/producer-state-expiry.md}.
+ * writes only batches with a recent timestamp. Other batches use a backfill ID that no other session writes records with, and only its epoch 0. A successor's marker for that ID thus stays its last entry, with a current timestamp. See {@code journal/producer-state-expiry.md}.
  */
-final class ShardGeneration {
+public final class ProducerSession {
     private final Map<String, MarkerWriter> backfillWriters = new TreeMap<>();
     private final Deque<MarkerWriter> claimWriters = new ArrayDeque<>();
     private final Set<TopicPartition> lastClaimPartitions = new HashSet<>();
     private final Set<TopicPartition> writtenPartitions = new HashSet<>();
-    private final SinkContext context;
-    private final ShardId shard;
+    private final FenceContext context;
+    private final SinkShardId shard;
     private final TransactionMonitor monitor;
     private final Consumer<String> onEnd;
     private final MarkerWriter primaryWriter;
     private boolean rotating;
     private boolean closed;
 
-    ShardGeneration(SinkContext context, ShardId shard, TransactionMonitor monitor, Consumer<String> onEnd) {
+    public ProducerSession(
+            FenceContext context, SinkShardId shard, TransactionMonitor monitor, Consumer<String> onEnd) {
         this.context = context;
         this.shard = shard;
         this.monitor = monitor;
         this.onEnd = onEnd;
-        primaryWriter = new MarkerWriter(context, shard.getTransactionalId(), true, this::requestSuccessor);
+        primaryWriter = new MarkerWriter(context, shard.getTransactionalId(), true, this::restartProducerSession);
     }
 
-    ShardId getShard() {
+    FenceContext getContext() {
+        return context;
+    }
+
+    public SinkShardId getShard() {
         return shard;
     }
 
@@ -48,17 +53,17 @@ final class ShardGeneration {
         return primaryWriter;
     }
 
-    /** Returns a new epoch of the backfill ID of the generation with this primary identity. */
+    /** Returns a new epoch of the backfill ID of the session with this primary identity. */
     MarkerWriter getBackfillWriter(long primaryProducerId, int primaryEpoch) {
         return backfillWriters.computeIfAbsent(
                 shard.getBackfillId(primaryProducerId, primaryEpoch),
-                transactionalId -> new MarkerWriter(context, transactionalId, true, this::requestSuccessor));
+                transactionalId -> new MarkerWriter(context, transactionalId, true, this::restartProducerSession));
     }
 
     /** Returns a writer of claim markers that {@code partition} has not used. Partitions share it. */
     MarkerWriter getUnusedClaimWriter(TopicPartition partition) {
         if (claimWriters.isEmpty() || lastClaimPartitions.contains(partition)) {
-            claimWriters.add(new MarkerWriter(context, shard.createClaimId(), false, this::requestSuccessor));
+            claimWriters.add(new MarkerWriter(context, shard.createClaimId(), false, this::restartProducerSession));
             lastClaimPartitions.clear();
         }
         lastClaimPartitions.add(partition);
@@ -70,11 +75,11 @@ final class ShardGeneration {
         return monitor.getStalledProducer() != null;
     }
 
-    /** Ends this generation if the stalled transaction is a later one's, so that only a confirmed owner claims. */
-    void checkStalledProducer() {
+    /** Ends this session if the stalled transaction is a later one's, so that only a confirmed owner claims. */
+    public void checkStalledProducer() {
         ProducerIdentity stalled = monitor.getStalledProducer();
         if (stalled != null && primaryWriter.hasOtherIdentityThan(stalled)) {
-            requestSuccessor("the incomplete transaction has producer epoch " + stalled.epoch());
+            restartProducerSession("the incomplete transaction has producer epoch " + stalled.epoch());
         }
     }
 
@@ -82,25 +87,25 @@ final class ShardGeneration {
         return streamWriters().anyMatch(writer -> writer.hasProducerId(producerId));
     }
 
-    /** Notes that this generation has consumed sequence numbers of {@code partition}, so it cannot fence it again. */
+    /** Notes that this session has consumed sequence numbers of {@code partition}, so it cannot fence it again. */
     void markWritten(TopicPartition partition) {
         writtenPartitions.add(partition);
     }
 
-    boolean hasWritten(TopicPartition partition) {
+    public boolean hasWritten(TopicPartition partition) {
         return writtenPartitions.contains(partition);
     }
 
     /** Replaces the primary producer ID if it is exhausted. Every partition of the shard must have been fenced. */
-    void rotateExhaustedProducerId() {
+    public void rotateExhaustedProducerId() {
         if (!rotating && primaryWriter.isExhausted()) {
             rotating = true;
             primaryWriter.rotateProducerId();
         }
     }
 
-    /** Ends this generation in a later task, so that the shard is fenced again with a new epoch. */
-    void requestSuccessor(String reason) {
+    /** Ends this session in a later task, so that the shard is fenced again with a new epoch. */
+    public void restartProducerSession(String reason) {
         context.scheduler().execute(() -> {
             if (!closed) {
                 onEnd.accept(reason);
@@ -108,7 +113,7 @@ final class ShardGeneration {
         });
     }
 
-    void close() {
+    public void close() {
         closed = true;
         streamWriters().forEach(MarkerWriter::close);
     }

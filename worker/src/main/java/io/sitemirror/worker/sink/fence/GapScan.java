@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a copy still ends with what its writer last appended or read, and classifies everything after that. A
- * truncation or a newer generation ends the writer's generation instead of completing the scan.
+ * truncation or a newer session ends the writer's session instead of completing the scan.
  */
 final class GapScan extends LogScan {
     /**
@@ -21,7 +21,7 @@ final class GapScan extends LogScan {
      * @param end the high watermark
      * @param pendingOffset base offset of the writer's pending batch
      * @param foreignOffset last offset that another application wrote
-     * @param zombieOffset last offset that an earlier generation wrote despite the fence
+     * @param zombieOffset last offset that an earlier session wrote despite the fence
      * @param entriesRemoved whether retention or compaction removed an unread entry, which may have been a claim marker
      */
     record Result(
@@ -44,7 +44,7 @@ final class GapScan extends LogScan {
             ProducerIdentity producer,
             LogPosition end,
             int appendLeaderEpoch,
-            @Nullable RecordSelection pendingRecords,
+            @Nullable PendingRecords pendingRecords,
             boolean sequenceShared) {}
 
     private final Set<Long> markerProducerIds = new HashSet<>();
@@ -100,7 +100,7 @@ final class GapScan extends LogScan {
             abort("has a batch at offset " + batch.baseOffset() + " that may be another owner's");
         } else if (!batch.isMarker()
                 && (batch.producerId() == primary.producerId()
-                        || scope.generation().hasProducerId(batch.producerId()))) {
+                        || scope.session().hasProducerId(batch.producerId()))) {
             zombieOffset = batch.lastOffset();
         } else if (batch.isMarker()) {
             markerProducerIds.add(batch.producerId());
@@ -135,7 +135,7 @@ final class GapScan extends LogScan {
     }
 
     private boolean isPendingBatch(LogBatch batch) {
-        RecordSelection records = writer.pendingRecords();
+        PendingRecords records = writer.pendingRecords();
         return records != null
                 && batch.lastOffset() - batch.baseOffset() + 1 == records.getRecordCount()
                 && (!mayShareProducer() || records.matchesBatch(batch));

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fences all earlier generations on one partition.
+ * Fences all earlier sessions on one partition.
  *
  * <ol>
  *   <li>Write the marker of the {@link FencePlan}.
@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>Commit and read a marker of each backfill ID that is still at epoch 0 in that range. If a part of the range is gone, do that for the backfill IDs of the most recent epochs.
  * </ol>
  *
- * <p>The range suffices. The writer of the last copied batch had fenced its predecessors, and a generation uses its
+ * <p>The range suffices. The writer of the last copied batch had fenced its predecessors, and a session uses its
  * backfill ID only after it has read that ID's marker with no newer primary or claim marker before it.
  */
-final class FenceScan extends LogScan {
+public final class FenceScan extends LogScan {
     private static final long INITIAL_WINDOW = 2;
     private static final long WINDOW_GROWTH_FACTOR = 8;
     /** Ends the search for a producer ID that belongs to another application, or whose transactional ID has expired. */
@@ -36,16 +36,16 @@ final class FenceScan extends LogScan {
     /**
      * A fenced partition.
      *
-     * @param end the position after the last fence marker, where no earlier generation can append, except one batch after a claim
+     * @param end the position after the last fence marker, where no earlier session can append, except one batch after a claim
      * @param writers the writers of the fence markers
      * @param deletedEndOffset the log start if retention has deleted entries that a sink may have written, otherwise 0
      */
-    record Result(
+    public record Result(
             FencePlan plan,
             int nextSequence,
             LogPosition end,
             List<MarkerWriter> writers,
-            LogTail tail,
+            CopyTailSummary tail,
             long deletedEndOffset) {}
 
     private final Set<MarkerWriter> writers = new LinkedHashSet<>();
@@ -54,7 +54,7 @@ final class FenceScan extends LogScan {
     private final long unfencedEndOffset;
     private final long misplacedOffset;
     private final Consumer<Result> onFenced;
-    private LogTail tail;
+    private CopyTailSummary tail;
     private LogPosition fenceEnd = LogPosition.ofOffset(0);
     private long window = INITIAL_WINDOW;
     private long startOffset;
@@ -76,7 +76,7 @@ final class FenceScan extends LogScan {
         unfencedEndOffset = plan.unfencedEndOffset();
         // If the copy lost adopted records, treating the remainder as foreign blocks it instead of leaving a gap.
         minStartOffset = unfencedEndOffset < adoptedEndOffset ? 0 : adoptedEndOffset;
-        tail = new LogTail(0, true, -1, misplacedOffset);
+        tail = new CopyTailSummary(0, true, -1, misplacedOffset);
         markerWriter = plan.markerWriter();
         writers.add(markerWriter);
         setRead(markerWriter.requestMarker(
@@ -91,7 +91,7 @@ final class FenceScan extends LogScan {
 
     @Override
     public void onRecordsDeleted(long firstLostOffset, long logStartOffset) {
-        // LogTail detects any other gap from the next batch's offset.
+        // CopyTailSummary detects any other gap from the next batch's offset.
         if (firstLostOffset == storedEndOffset) {
             readWindowBefore(unfencedEndOffset);
         }
@@ -113,7 +113,7 @@ final class FenceScan extends LogScan {
         }
         firstBatchOffset = Math.min(firstBatchOffset, batch.baseOffset());
         tail.addBatch(batch);
-        // The marker that fences a backfill ID can be a delayed one of an earlier generation.
+        // The marker that fences a backfill ID can be a delayed one of an earlier session.
         if (batch.isMarker()) {
             fenceEnd = new LogPosition(batch.leaderEpoch(), batch.lastOffset() + 1);
         }
@@ -133,7 +133,7 @@ final class FenceScan extends LogScan {
             tail.removeUnfencedProducer(primary.producerId());
             selectBackfillWriters(1, new ArrayList<>(), chunk);
         } else if (!tail.hasTrailingMarker(markerWriter.getIdentity())) {
-            // A backfill batch arrived after the marker, which must be the predecessor of this generation's first
+            // A backfill batch arrived after the marker, which must be the predecessor of this session's first
             // batch.
             requestMarker(markerWriter);
             openCursor(chunk.nextPosition());
@@ -172,7 +172,7 @@ final class FenceScan extends LogScan {
     private boolean mayChangePrimaryState(LogBatch batch) {
         return batch.lastOffset() >= unfencedEndOffset
                 && (batch.producerId() == primary.producerId()
-                        || !scope.generation().hasProducerId(batch.producerId()));
+                        || !scope.session().hasProducerId(batch.producerId()));
     }
 
     private void readTail(@Nullable StoredTail stored) {
@@ -181,7 +181,7 @@ final class FenceScan extends LogScan {
         }
         if (stored != null && misplacedOffset < 0 && canValidate(stored.end())) {
             storedEndOffset = stored.end().offset();
-            tail = new LogTail(stored, primary.producerId());
+            tail = new CopyTailSummary(stored, primary.producerId());
             expectMarker(markerWriter);
             openCursor(stored.end());
         } else {
@@ -201,7 +201,7 @@ final class FenceScan extends LogScan {
         startOffset = Math.max(minStartOffset, offset - window);
         firstBatchOffset = startOffset;
         backfillIdsFenced = false;
-        tail = new LogTail(startOffset, startOffset == minStartOffset, primary.producerId(), misplacedOffset);
+        tail = new CopyTailSummary(startOffset, startOffset == minStartOffset, primary.producerId(), misplacedOffset);
         expectMarker(markerWriter);
         openCursor(LogPosition.ofOffset(startOffset));
     }
@@ -214,13 +214,13 @@ final class FenceScan extends LogScan {
         boolean mayBeDeleted = !tail.isComplete() && epochDistance <= INCOMPLETE_TAIL_EPOCH_DISTANCE;
         if (epochDistance <= Math.min(MAX_EPOCH_DISTANCE, plan.lastPredecessorEpoch() + 1)
                 && (mayBeDeleted || tail.hasUnfencedProducers())) {
-            MarkerWriter writer = scope.generation()
+            MarkerWriter writer = scope.session()
                     .getBackfillWriter(primary.producerId(), plan.lastPredecessorEpoch() + 1 - epochDistance);
             writer.awaitIdentity(
                     this::isCancelled,
                     () -> {
                         ProducerIdentity identity = writer.getIdentity();
-                        // Obtaining epoch 0 here means that no generation has it.
+                        // Obtaining epoch 0 here means that no session has it.
                         if (tail.removeUnfencedProducer(identity.producerId())
                                 || (mayBeDeleted && identity.epoch() > 0)) {
                             if (writers.add(writer)) {

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.status;
 
 import io.sitemirror.worker.status.CatchUpStatus;
 import java.util.HashMap;
@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Finds the partitions of one flow that delay the site's readiness; see {@code journal/readiness.md}. */
-final class CatchUpTracker {
+public final class CatchUpTracker {
     private static final long LAGGING_THRESHOLD_MS = 10_000;
     private static final long CURRENT_THRESHOLD_MS = 5_000;
 
@@ -15,7 +15,7 @@ final class CatchUpTracker {
     private static final long JOIN_TIMEOUT_MS = 3_000;
 
     /** The progress of one copy. */
-    interface Partition {
+    public interface Partition {
         /** Returns whether the copy has been complete at some time since this worker took it over. */
         boolean hasCaughtUp();
 
@@ -30,11 +30,11 @@ final class CatchUpTracker {
     private boolean hasCurrentPartition;
     private long changeNanos;
 
-    CatchUpTracker(long nowNanos) {
+    public CatchUpTracker(long nowNanos) {
         changeNanos = nowNanos;
     }
 
-    CatchUpStatus updateStatus(List<? extends Partition> partitions, long nowNanos) {
+    public CatchUpStatus updateStatus(List<? extends Partition> partitions, long nowNanos) {
         Map<Partition, Long> offsets = new HashMap<>();
         long joiningCount = 0;
         for (Partition partition : partitions) {

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.PreparedTransaction;
 import io.sitemirror.worker.kafka.PreparedTransactionMonitor;
@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Detects that Kafka does not complete a transaction of a shard's primary ID. A wrong result only costs time. */
-final class TransactionMonitor {
+public final class TransactionMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionMonitor.class);
     private static final long MIN_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(32).toNanos();
@@ -18,7 +18,7 @@ final class TransactionMonitor {
     private @Nullable PreparedTransaction stalledTransaction;
     private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
-    TransactionMonitor(SinkContext context, String transactionalId) {
+    public TransactionMonitor(FenceContext context, String transactionalId) {
         monitor = new PreparedTransactionMonitor(context.transactions(), context.scheduler(), transactionalId);
     }
 
@@ -29,7 +29,7 @@ final class TransactionMonitor {
     }
 
     /** Evaluates the last response, and requests the next. */
-    void pollCoordinator() {
+    public void pollCoordinator() {
         if (stalledTransaction != null && !stalledTransaction.equals(monitor.getTransaction())) {
             stalledTransaction = null;
             // Otherwise a cluster whose transactions all exceed the timeout would never finish a fence.
@@ -45,7 +45,7 @@ final class TransactionMonitor {
     }
 
     /** Discards the observations, because every partition is fenced and polling stops. */
-    void reset() {
+    public void reset() {
         monitor.reset();
         stalledTransaction = null;
         timeoutNanos = MIN_TIMEOUT_NANOS;

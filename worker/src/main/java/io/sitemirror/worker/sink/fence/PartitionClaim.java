@@ -1,4 +1,4 @@
-package io.sitemirror.worker.sink;
+package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes over one partition while the primary ID can write no marker, by continuing the partition's producer epoch and sequence after a <em>claim marker</em>, which any unused transactional ID can write.
  *
- * <p>That marker fences nobody, but it moves every later batch away from the offset that a predecessor expects. The predecessor therefore reads it, and stops, after at most one more batch. That batch and this generation's first have the same sequence, so the broker appends only one, and {@link FencedLog} reads which. See {@code journal/incomplete-transactions.md}.
+ * <p>That marker fences nobody, but it moves every later batch away from the offset that a predecessor expects. The predecessor therefore reads it, and stops, after at most one more batch. That batch and this session's first have the same sequence, so the broker appends only one, and {@link FencedLog} reads which. See {@code journal/incomplete-transactions.md}.
  */
 final class PartitionClaim implements Cancellable {
     private static final long INITIAL_MARKER_TIMEOUT_MS = 2_000;
@@ -95,7 +95,7 @@ final class PartitionClaim implements Cancellable {
             scope.context()
                     .transactions()
                     .findPreparedTransaction(
-                            scope.generation().getShard().getTransactionalId(),
+                            scope.session().getShard().getTransactionalId(),
                             result -> result.ifPresent(transaction -> findProducerStates(transaction.producer())),
                             error -> {
                                 if (!ended) {
@@ -115,7 +115,7 @@ final class PartitionClaim implements Cancellable {
 
         private void findProducerStates(ProducerIdentity stalled) {
             if (!ended) {
-                MarkerWriter writer = scope.generation()
+                MarkerWriter writer = scope.session()
                         .getUnusedClaimWriter(scope.appender().getPartition().topicPartition());
                 lookup = scope.findProducerStates(states -> writer.awaitIdentity(
                         () -> ended,

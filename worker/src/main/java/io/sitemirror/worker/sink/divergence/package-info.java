@@ -1,0 +1,2 @@
+/** Finds where copying continues after the origin has lost a part of its log. */
+package io.sitemirror.worker.sink.divergence;
