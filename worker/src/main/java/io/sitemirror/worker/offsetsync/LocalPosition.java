@@ -10,6 +10,8 @@ public record LocalPosition(long offset, Kind kind) {
         /** The position is below the log start, which is {@code offset}. */
         RAISED,
         /** The position is in a lost tail or an earlier topic incarnation; {@code offset} is the point of divergence. */
-        DIVERGED
+        DIVERGED,
+        /** {@code offset} precedes the position: it is the first record here that the committing site never got. */
+        BEFORE_GAP
     }
 }

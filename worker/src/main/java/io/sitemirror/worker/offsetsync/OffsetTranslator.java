@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
+import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,19 @@ public interface OffsetTranslator {
     /** Returns the local offset of the first record that a consumer at {@code position} has not read. */
     @Nullable
     LocalPosition toLocal(TopicPartition partition, OriginPosition position);
+
+    /** Like {@link #toLocal(TopicPartition, OriginPosition)}, but passes no record in the {@code gaps} of a commit. */
+    default @Nullable LocalPosition toLocal(
+            TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps) {
+        return toLocal(partition, position);
+    }
+
+    /** Converts an offset that was committed at {@code timestampMs} on the coordinator's clock. */
+    default @Nullable ConvertedCommit convertCommit(
+            TopicPartition partition, long offset, int leaderEpoch, long timestampMs) {
+        OriginPosition position = toOrigin(partition, offset, leaderEpoch);
+        return position == null ? null : new ConvertedCommit(position, true, null);
+    }
 
     /**
      * Returns whether conversions reflect every recreation of the partition's topic before {@code nanoTime} on the

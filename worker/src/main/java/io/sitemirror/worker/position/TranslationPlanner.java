@@ -362,7 +362,7 @@ final class TranslationPlanner {
             case EXACT -> TranslationState.EXACT;
             case CLAMPED -> TranslationState.CLAMPED;
             case RAISED -> TranslationState.RAISED;
-            case DIVERGED -> TranslationState.DIVERGED;
+            case DIVERGED, BEFORE_GAP -> TranslationState.DIVERGED;
         };
     }
 }
