@@ -36,7 +36,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
@@ -115,8 +114,7 @@ final class Worker {
                 internalTopics,
                 offsetSyncs::createTranslator));
 
-        ScheduledExecutorService operations =
-                Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "operations"));
+        ScheduledExecutorService operations = DaemonThreads.createScheduledExecutor("operations");
         Supplier<WorkerSample> sampler = () -> new WorkerSample(
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
                 sink.getStatus(),

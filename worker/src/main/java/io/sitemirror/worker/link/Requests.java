@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.runtime.FaultHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,7 @@ public final class Requests {
     /** Answers requests. */
     @FunctionalInterface
     public interface Handler {
-        /** Returns the response. An exception, also from the future, closes the connection. */
+        /** Returns the response. A failure closes the connection, and a fault also reaches the {@link FaultHandler}. */
         CompletableFuture<byte[]> handle(String peerSite, byte[] request) throws IOException;
     }
 
@@ -33,16 +34,16 @@ public final class Requests {
                     throw new IOException("Second request on a " + service + " connection");
                 }
                 requestReceived = true;
-                handler.handle(connection.getPeerSite(), ByteBufUtil.getBytes(message))
+                FaultHandler.guardStage(handler.handle(connection.getPeerSite(), ByteBufUtil.getBytes(message))
                         .whenCompleteAsync(
                                 (response, failure) -> {
-                                    if (failure == null) {
+                                    if (failure == null && response.length <= Connection.MAX_MESSAGE_SIZE) {
                                         connection.send(Unpooled.wrappedBuffer(response));
                                     } else {
                                         connection.close();
                                     }
                                 },
-                                executor);
+                                executor));
             }
 
             @Override
@@ -54,7 +55,11 @@ public final class Requests {
     public static CompletableFuture<byte[]> send(
             Transport transport, String site, HostPort address, Service service, byte[] request, Duration timeout) {
         CompletableFuture<byte[]> response = new CompletableFuture<>();
-        Executor executor = GlobalEventExecutor.INSTANCE;
+        if (request.length > Connection.MAX_MESSAGE_SIZE) {
+            return CompletableFuture.failedFuture(new IOException(
+                    "The request has " + request.length + " bytes, above the limit of " + Connection.MAX_MESSAGE_SIZE));
+        }
+        Executor executor = task -> GlobalEventExecutor.INSTANCE.execute(FaultHandler.guardTask(task));
         executor.execute(() -> {
             Connection connection = transport.connect(site, address, service, executor, new ConnectionHandler() {
                 @Override

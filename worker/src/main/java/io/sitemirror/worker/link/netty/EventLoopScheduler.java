@@ -3,22 +3,19 @@ package io.sitemirror.worker.link.netty;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.runtime.SystemClockScheduler;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A Netty event loop as a {@link Scheduler}. Tasks submitted after its shutdown are dropped. */
 record EventLoopScheduler(EventLoop eventLoop) implements SystemClockScheduler {
-    private static final Logger LOG = LoggerFactory.getLogger(EventLoopScheduler.class);
-
     /** Submits {@code task}, and returns false if the event loop has shut down. */
     boolean tryExecute(Runnable task) {
         try {
-            eventLoop.execute(task);
+            eventLoop.execute(FaultHandler.guardTask(task));
             return true;
         } catch (RejectedExecutionException e) {
             return false;
@@ -32,16 +29,7 @@ record EventLoopScheduler(EventLoop eventLoop) implements SystemClockScheduler {
 
     @Override
     public Cancellable schedule(Duration delay, Runnable task) {
-        Future<?> timer = eventLoop.schedule(
-                () -> {
-                    try {
-                        task.run();
-                    } catch (RuntimeException e) {
-                        LOG.error("A timer of the link thread failed", e);
-                    }
-                },
-                delay.toNanos(),
-                TimeUnit.NANOSECONDS);
+        Future<?> timer = eventLoop.schedule(FaultHandler.guardTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
         return () -> timer.cancel(false);
     }
 }

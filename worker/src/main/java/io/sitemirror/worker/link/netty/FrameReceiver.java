@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.pacing.DeliveryWindow;
+import io.sitemirror.worker.runtime.FaultHandler;
 import java.net.ProtocolException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,8 @@ final class FrameReceiver {
             receiptScheduled = true;
             sender.onBulkTraffic();
             long delayNanos = lastReceiptNanos + DeliveryWindow.RECEIPT_INTERVAL_NANOS - System.nanoTime();
-            channel.eventLoop().schedule(this::sendReceipt, Math.max(0, delayNanos), TimeUnit.NANOSECONDS);
+            channel.eventLoop()
+                    .schedule(FaultHandler.guardTask(this::sendReceipt), Math.max(0, delayNanos), TimeUnit.NANOSECONDS);
         }
     }
 

@@ -2,6 +2,7 @@ package io.sitemirror.worker.link.netty;
 
 import io.netty.util.NetUtil;
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.runtime.FaultHandler;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,11 +28,11 @@ final class HostResolver {
         CompletableFuture<InetSocketAddress> lookup = lookups.computeIfAbsent(
                 address,
                 key -> CompletableFuture.supplyAsync(() -> new InetSocketAddress(key.host(), key.port()), executor));
-        lookup.thenAcceptAsync(
+        FaultHandler.guardStage(lookup.thenAcceptAsync(
                 resolved -> {
                     lookups.remove(address, lookup);
                     callback.accept(resolved);
                 },
-                eventLoop);
+                eventLoop));
     }
 }

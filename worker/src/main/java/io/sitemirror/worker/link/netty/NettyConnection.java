@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.HandshakeStage;
+import io.sitemirror.worker.runtime.FaultHandler;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -13,15 +14,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Passes calls and events between a handler's executor and its {@link Session}, and bounds the bytes that wait in each
  * direction. The public methods run on the executor, and the package-private ones on the event loop.
  */
 final class NettyConnection implements Connection {
-    private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
     private static final long INITIAL_QUEUE_LIMIT = 64 << 10;
     private static final long MAX_OUTBOUND_BYTES = 64 << 20;
     private static final long MAX_INBOUND_BYTES = 8 << 20;
@@ -198,7 +196,7 @@ final class NettyConnection implements Connection {
             return;
         }
         try {
-            executor.execute(() -> deliverEvent(event, cleanup));
+            executor.execute(FaultHandler.guardTask(() -> deliverEvent(event, cleanup)));
         } catch (RejectedExecutionException e) {
             cleanup.run();
             abortSession(e);
@@ -210,10 +208,7 @@ final class NettyConnection implements Connection {
             if (!closed) {
                 event.deliver();
             }
-        } catch (IOException | RuntimeException e) {
-            if (e instanceof RuntimeException) {
-                LOG.warn("The handler of a connection to {} failed", peerSite, e);
-            }
+        } catch (IOException e) {
             abortSession(e);
             notifyClosed(e);
         } finally {

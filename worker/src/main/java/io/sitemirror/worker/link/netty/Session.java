@@ -12,6 +12,7 @@ import io.sitemirror.worker.link.HandshakeStage;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.link.pacing.LinkPacers;
+import io.sitemirror.worker.runtime.FaultHandler;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -251,6 +252,10 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // A decoder wraps what malformed input causes, and an unauthenticated peer must not be able to end the worker.
+        if (state == State.OPEN && !(cause instanceof DecoderException) && FaultHandler.isFault(cause)) {
+            FaultHandler.reportFault(cause);
+        }
         abort(cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause);
     }
 

@@ -15,6 +15,7 @@ import io.sitemirror.worker.link.pacing.LinkPacers;
 import io.sitemirror.worker.link.pacing.Pacer;
 import io.sitemirror.worker.link.pacing.WireSize;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.PeerTraffic;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -234,24 +235,27 @@ final class SessionRegistry implements Session.Observer {
             session.abort(new UnknownHostException("cannot resolve host " + address.getHostString()));
             return;
         }
-        session.getChannel().connect(address).addListener(result -> {
-            if (result.isSuccess()) {
-                Pacer pacer = pacers.findPacer(session.getPeerSite());
-                if (pacer != null) {
-                    // A proxy accepts connections to a dark site too.
-                    pacer.addProbeBytes(MAX_FIRST_FLIGHT_SIZE);
-                }
-                session.startClientHandshake(credentials);
-                // The next attempt of a directory connection goes to another worker.
-                if (pacer != null
-                        && service != Service.DIRECTORY
-                        && openSessionCounts.containsKey(session.getPeerSite())) {
-                    session.onLinkConfirmed();
-                }
-            } else {
-                session.onConnectFailure(result.cause());
-            }
-        });
+        session.getChannel()
+                .connect(address)
+                .addListener(result -> FaultHandler.guardTask(() -> {
+                            if (result.isSuccess()) {
+                                Pacer pacer = pacers.findPacer(session.getPeerSite());
+                                if (pacer != null) {
+                                    // A proxy accepts connections to a dark site too.
+                                    pacer.addProbeBytes(MAX_FIRST_FLIGHT_SIZE);
+                                }
+                                session.startClientHandshake(credentials);
+                                // The next attempt of a directory connection goes to another worker.
+                                if (pacer != null
+                                        && service != Service.DIRECTORY
+                                        && openSessionCounts.containsKey(session.getPeerSite())) {
+                                    session.onLinkConfirmed();
+                                }
+                            } else {
+                                session.onConnectFailure(result.cause());
+                            }
+                        })
+                        .run());
     }
 
     private void checkSite(String peerSite) throws ProtocolException {
