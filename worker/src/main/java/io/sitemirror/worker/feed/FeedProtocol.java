@@ -1,5 +1,6 @@
 package io.sitemirror.worker.feed;
 
+import io.sitemirror.worker.kafka.fetch.RecordSizeLimit;
 import java.util.List;
 
 /** Constants that both ends of the data lane agree on. docs/data-lane.md specifies the format. */
@@ -12,14 +13,11 @@ public final class FeedProtocol {
     /** A target reports a stream's released credit once it reaches this size. */
     public static final int STREAM_CREDIT_STEP = 32 << 10;
 
-    /** The largest credit of one record: a broker's default {@code socket.request.max.bytes}. */
-    public static final int MAX_RECORD_CREDIT = 100 << 20;
-
     /** An origin adds no record to a block with this much credit. */
     public static final int FULL_BLOCK_CREDIT = 768 << 10;
 
     /** Bounds a decoded payload, and the credit of a block. */
-    static final int MAX_PAYLOAD_SIZE = MAX_RECORD_CREDIT + (4 << 20);
+    static final int MAX_PAYLOAD_SIZE = RecordSizeLimit.MAX_SIZE + (4 << 20);
 
     /** The largest decoded size of a frame: one zstd block. */
     static final int MAX_FRAME_SIZE = 128 << 10;
@@ -58,10 +56,8 @@ public final class FeedProtocol {
     /** A record's tag is this value, plus twice its key's size code, plus 1 if it has headers. */
     static final long TAG_RECORD = 4;
 
-    // Credit estimates the target's heap: the bytes of keys, values and headers, plus these object sizes.
+    /** Credit estimates the target's heap: this size of a block's objects, plus the heap size of each record. */
     static final int BLOCK_OVERHEAD = 160;
-    static final int RECORD_OVERHEAD = 200;
-    static final int HEADER_OVERHEAD = 80;
 
     /** Indexed by wire ID, which is Kafka's compression type ID. */
     static final List<String> CODECS = List.of("none", "gzip", "snappy", "lz4", "zstd");

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.sitemirror.worker.kafka.RawHeader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
@@ -31,9 +30,6 @@ public final class PackedRecords extends AbstractList<OriginRecord> implements R
     private static final int VALUE = 4;
     private static final int HEADERS = 5;
     private static final int COLUMN_COUNT = 6;
-
-    @SuppressWarnings("ArrayRecordComponent") // Header requires an array.
-    private record DecodedHeader(String key, byte @Nullable [] value) implements Header {}
 
     private final byte[] bytes;
     private final long[] rows;
@@ -107,16 +103,16 @@ public final class PackedRecords extends AbstractList<OriginRecord> implements R
         return span == NULL_SPAN ? null : ByteBuffer.wrap(bytes, getStart(span), getSize(span));
     }
 
+    private byte[] copySpan(long span) {
+        return Arrays.copyOfRange(bytes, getStart(span), getStart(span) + getSize(span));
+    }
+
     private Header[] decodeHeaders(long span) {
         Header[] headers = getSize(span) == 0 ? NO_HEADERS : new Header[getSize(span) / 2];
         for (int index = 0; index < headers.length; index++) {
             long key = headerSpans[getStart(span) + 2 * index];
             long value = headerSpans[getStart(span) + 2 * index + 1];
-            headers[index] = new DecodedHeader(
-                    new String(bytes, getStart(key), getSize(key), UTF_8),
-                    value == NULL_SPAN
-                            ? null
-                            : Arrays.copyOfRange(bytes, getStart(value), getStart(value) + getSize(value)));
+            headers[index] = new RawHeader(copySpan(key), value == NULL_SPAN ? null : copySpan(value));
         }
         return headers;
     }

@@ -3,6 +3,7 @@ package io.sitemirror.worker.feed;
 import com.google.protobuf.CodedInputStream;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.fetch.RecordSizeLimit;
 import io.sitemirror.worker.proto.FeedEvent;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -86,14 +87,14 @@ final class PayloadReader {
     }
 
     private void readRecord(long attributes, long offset, int leaderEpoch, CodedInputStream input) throws IOException {
-        chargeCredit(FeedProtocol.RECORD_OVERHEAD);
+        chargeCredit(RecordSizeLimit.RECORD_OVERHEAD);
         previousTimestamp += readSigned(input);
         previousValueSizeCode += readSigned(input);
         long keySpan = readNullableSpan(attributes >>> 1, input);
         long valueSpan = readNullableSpan(previousValueSizeCode, input);
         long headerCount =
                 (attributes & 1) == 0 ? 0 : checkRange("header count", readUnsigned(input), Integer.MAX_VALUE);
-        chargeCredit(headerCount * FeedProtocol.HEADER_OVERHEAD);
+        chargeCredit(headerCount * RecordSizeLimit.HEADER_OVERHEAD);
         for (long index = 0; index < headerCount; index++) {
             long headerKeySpan = readSpan(readUnsigned(input), input);
             records.addHeader(headerKeySpan, readNullableSpan(readUnsigned(input), input));

@@ -1,12 +1,12 @@
 package io.sitemirror.worker.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.sitemirror.worker.kafka.RawHeader;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RecordSizeLimit;
 import io.sitemirror.worker.proto.FeedEvent;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -17,11 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serializes the blocks and events of one connection. {@link PayloadReader} is its inverse. */
 public final class PayloadWriter {
-    /** Each connection and each append holds several copies of a record in transit, beside the credit window. */
-    private static final int HEAP_SIZE_PER_RECORD_SIZE = 32;
-
     private final ArrayDeque<ByteBuf> freeBuffers = new ArrayDeque<>();
-    private final long maxRecordCredit;
+    private final RecordSizeLimit limit;
     private ByteBuf buffer = Unpooled.buffer();
     private long previousTimestamp;
     private long previousValueSizeCode;
@@ -30,11 +27,11 @@ public final class PayloadWriter {
     private int blockCredit;
 
     public PayloadWriter() {
-        this(Runtime.getRuntime().maxMemory());
+        this(RecordSizeLimit.DEFAULT);
     }
 
-    PayloadWriter(long heapSize) {
-        maxRecordCredit = Math.min(FeedProtocol.MAX_RECORD_CREDIT, heapSize / HEAP_SIZE_PER_RECORD_SIZE);
+    PayloadWriter(RecordSizeLimit limit) {
+        this.limit = limit;
     }
 
     /** Returns the serialized bytes that have not been read yet. */
@@ -83,9 +80,8 @@ public final class PayloadWriter {
             throw new InvalidRecordException(
                     "A record has offset " + record.offset() + ", expected at least " + nextOffset);
         }
-        int recordStart = buffer.writerIndex();
-        long credit = (long) FeedProtocol.RECORD_OVERHEAD + getSize(record.key()) + getSize(record.value());
-        checkRecordCredit(record, credit, recordStart);
+        long credit = record.getHeapSize();
+        limit.checkSize(record.offset(), credit);
         writePositionChange(recordLeaderEpoch, record.offset());
         boolean hasHeaders = record.headers().length > 0;
         writeUnsigned(FeedProtocol.TAG_RECORD + 2 * getSizeCode(record.key()) + (hasHeaders ? 1 : 0));
@@ -97,10 +93,8 @@ public final class PayloadWriter {
             writeUnsigned(record.headers().length);
         }
         for (Header header : record.headers()) {
-            byte[] key = header.key().getBytes(UTF_8);
+            byte[] key = RawHeader.of(header).keyBytes();
             ByteBuffer value = header.value() == null ? null : ByteBuffer.wrap(header.value());
-            credit += (long) FeedProtocol.HEADER_OVERHEAD + key.length + getSize(value);
-            checkRecordCredit(record, credit, recordStart);
             writeUnsigned(key.length);
             buffer.writeBytes(key);
             writeUnsigned(getSizeCode(value));
@@ -131,21 +125,8 @@ public final class PayloadWriter {
         return blockCredit;
     }
 
-    private static int getSize(@Nullable ByteBuffer bytes) {
-        return bytes == null ? 0 : bytes.remaining();
-    }
-
     private static long getSizeCode(@Nullable ByteBuffer bytes) {
         return bytes == null ? 0 : bytes.remaining() + 1L;
-    }
-
-    private void checkRecordCredit(LogRecord record, long credit, int recordStart) {
-        if (credit > maxRecordCredit) {
-            buffer.writerIndex(recordStart);
-            throw new RecordTooLargeException("The record at offset " + record.offset() + " has at least " + credit
-                    + " bytes, above the limit of " + maxRecordCredit + ", which is 1/" + HEAP_SIZE_PER_RECORD_SIZE
-                    + " of the heap up to 100 MiB. Raise -Xmx at all sites.");
-        }
     }
 
     private void writePositionChange(int newLeaderEpoch, long offset) {

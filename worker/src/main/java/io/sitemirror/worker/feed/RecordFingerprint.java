@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Identifies an origin record even if a restore from a snapshot has reused its coordinates. */
 public record RecordFingerprint(OriginHeader coordinates, long timestamp, int checksum) {
     public RecordFingerprint {
-        // A copy stores every negative timestamp as -1.
+        // Copies that version 0.1.0 wrote have -1 for every negative timestamp.
         timestamp = Math.max(timestamp, -1);
     }
 

@@ -7,6 +7,7 @@ import com.code_intelligence.jazzer.mutation.annotation.WithSize;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.proto.LeaseGrant;
 import io.sitemirror.worker.proto.LeaseRequest;
+import io.sitemirror.worker.testing.Allocations;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ public class BudgetMessageFuzzTest {
     public static void fuzzerTestOneInput(
             @NotNull @WithSize(max = 8) List<@NotNull LeaseRequest> requests,
             @NotNull @WithSize(max = 8) List<@NotNull LeaseGrant> grants) {
-        injectMessages(requests, grants);
+        Allocations.assertAllocatesAtMost(Allocations.MAX_FUZZ_BYTES, () -> injectMessages(requests, grants));
     }
 
     @Test

@@ -9,7 +9,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RecordSizeLimit;
 import io.sitemirror.worker.proto.FeedEvent;
+import io.sitemirror.worker.testing.Allocations;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -48,7 +50,7 @@ class WireFormatTest {
             int frameIndex = random.nextInt(frames.size());
             mutated.set(frameIndex, mutateFrame(frames.get(frameIndex), random));
             try {
-                decodeFrames(mutated);
+                Allocations.assertAllocatesAtMost(Allocations.MAX_FUZZ_BYTES, () -> decodeFrames(mutated));
             } catch (IOException expected) {
                 refusedCount++;
             }
@@ -151,7 +153,7 @@ class WireFormatTest {
 
     @Example
     void writesNothingOfAnOversizeRecord() {
-        Header[] headers = new Header[FeedProtocol.MAX_RECORD_CREDIT / FeedProtocol.HEADER_OVERHEAD];
+        Header[] headers = new Header[RecordSizeLimit.MAX_SIZE / RecordSizeLimit.HEADER_OVERHEAD];
         Arrays.fill(headers, new RecordHeader("", null));
         PayloadWriter writer = new PayloadWriter();
         writer.beginBlock(1, new LogPosition(2, 7), "none");
@@ -166,7 +168,7 @@ class WireFormatTest {
 
     @Example
     void limitsRecordsToAFractionOfTheHeap() {
-        PayloadWriter writer = new PayloadWriter(32 << 20);
+        PayloadWriter writer = new PayloadWriter(RecordSizeLimit.forHeap(32 << 20));
         writer.beginBlock(1, new LogPosition(0, 0), "none");
         writer.writeRecord(new LogRecord(0, 0, null, ByteBuffer.allocate(1_000_000), new Header[0]), 0);
 

@@ -9,6 +9,7 @@ import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.proto.FeedRequest;
+import io.sitemirror.worker.testing.Allocations;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
@@ -19,7 +20,7 @@ public class FeedRequestFuzzTest {
     private static final byte[] VALUE = new byte[10];
 
     public static void fuzzerTestOneInput(@NotNull @WithSize(max = 4) List<@NotNull FeedRequest> requests) {
-        sendRequests(requests);
+        Allocations.assertAllocatesAtMost(Allocations.MAX_FUZZ_BYTES, () -> sendRequests(requests));
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.Random;
 /** Feeds a decoder seeded mutations of a valid message. */
 public final class DecoderFuzzer {
     private static final int INPUT_COUNT = 10_000;
+    private static final long MAX_ALLOCATED_BYTES = 32 << 20;
 
     /** The code under test, which may refuse its input with an {@link IOException} and with nothing else. */
     @FunctionalInterface
@@ -18,7 +19,7 @@ public final class DecoderFuzzer {
 
     private DecoderFuzzer() {}
 
-    /** Fails if {@code decoder} throws an unchecked exception, or if it accepts or refuses every input. */
+    /** Fails if {@code decoder} throws an unchecked exception, allocates too much, or accepts or refuses every input. */
     public static void fuzzDecoder(byte[] validMessage, Decoder decoder) {
         Random random = new Random(validMessage.length);
         int refusedCount = 0;
@@ -29,7 +30,7 @@ public final class DecoderFuzzer {
             random.ints(1 + random.nextInt(3), 0, input.length)
                     .forEach(index -> input[index] = (byte) random.nextInt());
             try {
-                decoder.decode(input);
+                Allocations.assertAllocatesAtMost(MAX_ALLOCATED_BYTES, () -> decoder.decode(input));
             } catch (IOException expected) {
                 refusedCount++;
             }

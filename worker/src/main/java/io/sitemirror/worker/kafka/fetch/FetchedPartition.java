@@ -12,21 +12,14 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.CloseableIterator;
 import org.jspecify.annotations.Nullable;
 
 /** The checksummed batches that one fetch returned for one partition. */
 final class FetchedPartition {
-    /** Above every record that is copied. A broker limits only the compressed size, and 1 MB can decode to 2 GB. */
-    private static final int MAX_RECORD_SIZE = 101 << 20;
-
     private final PartitionData data;
     private final LogPosition fetchPosition;
     private final List<LogBatch> batches = new ArrayList<>();
@@ -117,17 +110,16 @@ final class FetchedPartition {
             // A copy, so that a batch that waits in a queue retains its own size and not the whole response.
             byte[] bytes = new byte[batch.sizeInBytes()];
             batch.writeTo(ByteBuffer.wrap(bytes));
-            boolean zstd =
-                    batch.magic() == RecordBatch.MAGIC_VALUE_V2 && batch.compressionType() == CompressionType.ZSTD;
-            records = () -> new BatchIterator(
-                    MemoryRecords.readableRecords(
-                                    ByteBuffer.wrap(zstd ? BatchDecompressor.decompressIfSmall(bytes) : bytes))
-                            .firstBatch()
-                            .streamingIterator(buffers, MAX_RECORD_SIZE),
-                    firstOffset);
+            records = () -> BatchDecoder.openBatch(bytes, firstOffset, buffers, RecordSizeLimit.DEFAULT);
         }
+        // Kafka finds the base offset of an old format by decompressing the whole batch.
+        long baseOffset = batch.magic() < RecordBatch.MAGIC_VALUE_V2 && batch.isCompressed()
+                ? (batches.isEmpty()
+                        ? firstOffset
+                        : getPositionAfter(batches.size() - 1).offset())
+                : batch.baseOffset();
         batches.add(new LogBatch(
-                batch.baseOffset(),
+                baseOffset,
                 batch.lastOffset(),
                 batch.partitionLeaderEpoch(),
                 batch.producerId(),
@@ -154,25 +146,6 @@ final class FetchedPartition {
             } else if (batch.kind() == LogBatch.Kind.TRANSACTIONAL && abortingProducers.contains(batch.producerId())) {
                 omittedBatches.set(index);
             }
-        }
-    }
-
-    private record BatchIterator(CloseableIterator<Record> records, long firstOffset) implements RecordIterator {
-        @Override
-        public @Nullable LogRecord readNext() {
-            while (records.hasNext()) {
-                Record record = records.next();
-                if (record.offset() >= firstOffset) {
-                    return new LogRecord(
-                            record.offset(), record.timestamp(), record.key(), record.value(), record.headers());
-                }
-            }
-            return null;
-        }
-
-        @Override
-        public void close() {
-            records.close();
         }
     }
 }

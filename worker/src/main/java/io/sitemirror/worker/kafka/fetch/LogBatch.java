@@ -4,7 +4,6 @@ import io.sitemirror.worker.kafka.ProducerIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import org.apache.kafka.common.record.internal.DefaultRecord;
 
 /**
  * A record batch whose records are decoded on demand.
@@ -29,7 +28,6 @@ public record LogBatch(
         int size,
         Supplier<RecordIterator> records) {
     private static final int MAX_DECODED_SIZE = 64 << 20;
-    private static final int OBJECT_OVERHEAD = 160;
 
     /** The role of a batch in transactions. */
     public enum Kind {
@@ -77,8 +75,7 @@ public record LogBatch(
                     record != null && decodedSize < MAX_DECODED_SIZE;
                     record = iterator.readNext()) {
                 result.add(record);
-                decodedSize += OBJECT_OVERHEAD * (1L + record.headers().length)
-                        + DefaultRecord.sizeInBytes(0, 0, record.key(), record.value(), record.headers());
+                decodedSize += record.getHeapSize();
             }
         }
         return result;

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.fetch;
 
+import io.sitemirror.worker.kafka.RawHeader;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -15,4 +16,15 @@ public record LogRecord(
         long timestamp,
         @Nullable ByteBuffer key,
         @Nullable ByteBuffer value,
-        Header[] headers) {}
+        Header[] headers) {
+    /** Returns the size that counts against a {@link RecordSizeLimit}. */
+    public long getHeapSize() {
+        long size = (long) RecordSizeLimit.RECORD_OVERHEAD
+                + (key == null ? 0 : key.remaining())
+                + (value == null ? 0 : value.remaining());
+        for (Header header : headers) {
+            size += RecordSizeLimit.HEADER_OVERHEAD + RawHeader.of(header).getDataSize();
+        }
+        return size;
+    }
+}

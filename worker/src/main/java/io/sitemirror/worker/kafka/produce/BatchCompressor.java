@@ -9,10 +9,12 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.zip.Deflater;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /**
  * Compresses batches with LZ4 and zstd state that one thread reuses. Kafka's builder allocates that state per batch,
@@ -23,6 +25,7 @@ final class BatchCompressor {
     private static final ThreadLocal<BatchCompressor> INSTANCE = ThreadLocal.withInitial(BatchCompressor::new);
     private static final byte[] LZ4_END_MARK = new byte[Integer.BYTES];
     private static final int BUFFER_SIZE = 1 << 20;
+    private static final int GZIP_BUFFER_SIZE = 8 << 10;
 
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(CompressionType.ZSTD.defaultLevel());
     private final byte[] input = new byte[BUFFER_SIZE];
@@ -39,44 +42,24 @@ final class BatchCompressor {
         lz4FrameHeader = Arrays.copyOf(output.array, output.length);
     }
 
-    static boolean supportsCodec(CompressionType codec) {
-        return codec == CompressionType.LZ4 || codec == CompressionType.ZSTD;
-    }
-
     /** Returns this thread's heap buffer for the uncompressed batch. */
     static ByteBuffer getInputBuffer() {
         return ByteBuffer.wrap(INSTANCE.get().input);
     }
 
-    /** Returns the only batch of {@code uncompressed} in a supported {@code codec}, in {@code buffer} if it fits. */
-    static ByteBuffer compressBatch(MemoryRecords uncompressed, CompressionType codec, ByteBuffer buffer) {
-        ByteBuffer records =
-                uncompressed.buffer().position(ProduceBatch.HEADER_SIZE).slice();
-        ByteBuffer output = INSTANCE.get().compressRecords(records, codec, buffer);
-        DefaultRecordBatch batch = (DefaultRecordBatch) uncompressed.firstBatch();
-        DefaultRecordBatch.writeHeader(
-                output.duplicate(),
-                0,
-                batch.countOrNull() - 1,
-                output.remaining(),
-                batch.magic(),
-                codec,
-                batch.timestampType(),
-                batch.baseTimestamp(),
-                batch.maxTimestamp(),
-                batch.producerId(),
-                batch.producerEpoch(),
-                batch.baseSequence(),
-                false,
-                false,
-                false,
-                batch.partitionLeaderEpoch(),
-                batch.countOrNull());
-        return output;
+    /** Returns the space for a batch header, followed by the compressed {@code records}, in {@code buffer} if it fits. */
+    static ByteBuffer compressBatch(ByteBuffer records, CompressionType codec, ByteBuffer buffer) {
+        try {
+            return codec == CompressionType.LZ4 || codec == CompressionType.ZSTD
+                    ? INSTANCE.get().compressRecords(records, codec, buffer)
+                    : compressWithNewState(records, codec, buffer);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    /** Returns the space for a batch header, followed by the compressed records. */
-    private ByteBuffer compressRecords(ByteBuffer records, CompressionType codec, ByteBuffer buffer) {
+    private ByteBuffer compressRecords(ByteBuffer records, CompressionType codec, ByteBuffer buffer)
+            throws IOException {
         output.reset();
         if (codec == CompressionType.LZ4) {
             compressLz4(records);
@@ -91,15 +74,25 @@ final class BatchCompressor {
     }
 
     /** The stream's blocks are independent, so the blocks of each flush make a frame of their own. */
-    private void compressLz4(ByteBuffer records) {
-        try {
-            output.write(lz4FrameHeader);
-            lz4.write(records.array(), records.arrayOffset(), records.remaining());
-            lz4.flush();
-            output.write(LZ4_END_MARK);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private void compressLz4(ByteBuffer records) throws IOException {
+        output.write(lz4FrameHeader);
+        lz4.write(records.array(), records.arrayOffset(), records.remaining());
+        lz4.flush();
+        output.write(LZ4_END_MARK);
+    }
+
+    private static ByteBuffer compressWithNewState(ByteBuffer records, CompressionType codec, ByteBuffer buffer)
+            throws IOException {
+        // At gzip's default level, one thread compresses less than a backlog delivers.
+        Compression compression = codec == CompressionType.GZIP
+                ? Compression.gzip().level(Deflater.BEST_SPEED).build()
+                : Compression.of(codec).build();
+        ByteBufferOutputStream batch = new ByteBufferOutputStream(buffer.slice());
+        batch.position(ProduceBatch.HEADER_SIZE);
+        try (OutputStream stream = compression.wrapForOutput(batch, RecordBatch.MAGIC_VALUE_V2)) {
+            stream.write(records.array(), records.arrayOffset(), records.remaining());
         }
+        return batch.buffer().flip().slice();
     }
 
     private void compressZstd(ByteBuffer records) {

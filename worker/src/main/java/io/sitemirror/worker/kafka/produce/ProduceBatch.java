@@ -1,19 +1,16 @@
 package io.sitemirror.worker.kafka.produce;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.RawHeader;
 import java.nio.ByteBuffer;
 import java.util.function.UnaryOperator;
-import java.util.zip.Deflater;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +41,7 @@ public record ProduceBatch(
 
     /** Creates a header, for which Kafka has no public class. */
     public static Header createHeader(String key, byte[] value) {
-        return new RecordHeader(key, value);
+        return new RawHeader(key, value);
     }
 
     /** Returns the batch in a buffer that is never modified. */
@@ -73,13 +70,16 @@ public record ProduceBatch(
         return DefaultRecordBatch.incrementSequence(baseSequence, recordCount);
     }
 
-    /** Encodes one batch. */
+    /** Encodes one batch. Kafka's builder refuses negative timestamps, and alters header keys that are not UTF-8. */
     public static final class Builder {
         private final ProducerIdentity producer;
         private final int baseSequence;
         private final CompressionType codec;
-        private final MemoryRecordsBuilder records;
         private final ByteBuffer buffer;
+        private ByteBuffer output;
+        private int recordCount;
+        private long baseTimestamp;
+        private long maxTimestamp = RecordBatch.NO_TIMESTAMP;
 
         /**
          * Starts a batch.
@@ -97,42 +97,86 @@ public record ProduceBatch(
             this.baseSequence = baseSequence;
             this.codec = CompressionType.forName(codec);
             this.buffer = buffer;
-            records = MemoryRecords.builder(
-                    BatchCompressor.supportsCodec(this.codec) ? BatchCompressor.getInputBuffer() : buffer,
-                    RecordBatch.MAGIC_VALUE_V2,
-                    selectCompression(this.codec),
-                    TimestampType.CREATE_TIME,
-                    0,
-                    RecordBatch.NO_TIMESTAMP,
-                    producer.producerId(),
-                    producer.epoch(),
-                    baseSequence);
+            output = codec.equals(CompressionType.NONE.name) ? buffer.slice() : BatchCompressor.getInputBuffer();
+            reserveBytes(HEADER_SIZE);
+            output.position(HEADER_SIZE);
         }
 
-        private static Compression selectCompression(CompressionType codec) {
-            if (codec == CompressionType.GZIP) {
-                // At the default level, one thread compresses less than a backlog delivers.
-                return Compression.gzip().level(Deflater.BEST_SPEED).build();
-            }
-            return BatchCompressor.supportsCodec(codec)
-                    ? Compression.NONE
-                    : Compression.of(codec).build();
-        }
-
-        /** Adds a record. Every negative {@code timestamp} is stored as -1, which means that the record has none. */
         public void addRecord(long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
-            records.append(Math.max(timestamp, RecordBatch.NO_TIMESTAMP), key, value, headers);
+            if (recordCount == 0) {
+                baseTimestamp = Math.max(timestamp, RecordBatch.NO_TIMESTAMP);
+            }
+            maxTimestamp = Math.max(maxTimestamp, timestamp);
+            int size = Byte.BYTES
+                    + ByteUtils.sizeOfVarlong(timestamp - baseTimestamp)
+                    + ByteUtils.sizeOfVarint(recordCount)
+                    + getFieldSize(key)
+                    + getFieldSize(value)
+                    + ByteUtils.sizeOfVarint(headers.length);
+            for (Header header : headers) {
+                size += getFieldSize(ByteBuffer.wrap(RawHeader.of(header).keyBytes()))
+                        + getFieldSize(Utils.wrapNullable(header.value()));
+            }
+            reserveBytes(ByteUtils.sizeOfVarint(size) + size);
+            ByteUtils.writeVarint(size, output);
+            output.put((byte) 0); // The attributes are unused.
+            ByteUtils.writeVarlong(timestamp - baseTimestamp, output);
+            ByteUtils.writeVarint(recordCount++, output);
+            writeField(key);
+            writeField(value);
+            ByteUtils.writeVarint(headers.length, output);
+            for (Header header : headers) {
+                writeField(ByteBuffer.wrap(RawHeader.of(header).keyBytes()));
+                writeField(Utils.wrapNullable(header.value()));
+            }
         }
 
         public ByteBuffer buildBytes() {
-            return BatchCompressor.supportsCodec(codec)
-                    ? BatchCompressor.compressBatch(records.build(), codec, buffer)
-                    : records.build().buffer();
+            ByteBuffer batch = codec == CompressionType.NONE
+                    ? output.slice(0, output.position())
+                    : BatchCompressor.compressBatch(
+                            output.slice(HEADER_SIZE, output.position() - HEADER_SIZE), codec, buffer);
+            DefaultRecordBatch.writeHeader(
+                    batch.duplicate(),
+                    0,
+                    recordCount - 1,
+                    batch.remaining(),
+                    RecordBatch.MAGIC_VALUE_V2,
+                    codec,
+                    TimestampType.CREATE_TIME,
+                    baseTimestamp,
+                    maxTimestamp,
+                    producer.producerId(),
+                    producer.epoch(),
+                    baseSequence,
+                    false,
+                    false,
+                    false,
+                    RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                    recordCount);
+            return batch;
         }
 
         public ProduceBatch build() {
-            ByteBuffer bytes = buildBytes();
-            return wrapBytes(producer, baseSequence, records.numRecords(), bytes);
+            return wrapBytes(producer, baseSequence, recordCount, buildBytes());
+        }
+
+        private static int getFieldSize(@Nullable ByteBuffer field) {
+            return field == null ? 1 : ByteUtils.sizeOfVarint(field.remaining()) + field.remaining();
+        }
+
+        private void writeField(@Nullable ByteBuffer field) {
+            ByteUtils.writeVarint(field == null ? -1 : field.remaining(), output);
+            if (field != null) {
+                output.put(field.duplicate());
+            }
+        }
+
+        private void reserveBytes(int size) {
+            if (output.remaining() < size) {
+                output = ByteBuffer.allocate(Math.max(output.position() + size, 2 * output.capacity()))
+                        .put(output.flip());
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.kafka.RawHeader;
 import io.sitemirror.worker.kafka.fetch.LogReaderFixture.RecordingCursor;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import java.util.ArrayList;
@@ -61,7 +62,8 @@ class BrokerLogReaderIT {
             LogRecord record = cursor.records.element();
             assertThat(record.timestamp()).isEqualTo(appendTime).isNotEqualTo(5);
             assertThat(record.key().remaining()).isZero();
-            assertThat(record.headers()).isEqualTo(tombstone.headers().toArray());
+            assertThat(record.headers())
+                    .containsExactly(new RawHeader("flag", null), new RawHeader("flag", new byte[0]));
         }
     }
 

@@ -9,8 +9,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.zip.GZIPOutputStream;
-import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -28,6 +28,7 @@ class FetchedPartitionTest {
         output.write(new byte[DefaultRecordBatch.RECORD_BATCH_OVERHEAD]);
         try (DataOutputStream records = new DataOutputStream(new GZIPOutputStream(output))) {
             ByteUtils.writeVarint(2_000_000_000, records);
+            records.write(new byte[100]);
         }
         ByteBuffer bytes = ByteBuffer.wrap(output.toByteArray());
         DefaultRecordBatch.writeHeader(
@@ -53,8 +54,8 @@ class FetchedPartitionTest {
 
         try (RecordIterator records = batch.records().get()) {
             assertThatThrownBy(records::readNext)
-                    .isInstanceOf(InvalidRecordException.class)
-                    .hasMessageContaining("maximum record size");
+                    .isInstanceOf(RecordTooLargeException.class)
+                    .hasMessageContaining("decodes to at least 2000000000 bytes");
         }
         assertThat(batch.readRecords()).isEmpty();
     }

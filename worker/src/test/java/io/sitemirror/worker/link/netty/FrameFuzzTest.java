@@ -10,6 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.testing.Allocations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,8 @@ public class FrameFuzzTest implements Session.Observer, ConnectionHandler {
     /** The inputs follow the first {@code validStepCount} steps of a valid handshake. */
     public static void fuzzerTestOneInput(
             byte validStepCount, @NotNull @WithSize(max = 16) List<@NotNull Input> inputs) {
-        new FrameFuzzTest().runSession(validStepCount, inputs);
+        Allocations.assertAllocatesAtMost(
+                Allocations.MAX_FUZZ_BYTES, () -> new FrameFuzzTest().runSession(validStepCount, inputs));
     }
 
     @Test
