@@ -4,9 +4,12 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.config.TopicsConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
+import io.sitemirror.worker.kafka.fetch.RangeReader.OffsetRange;
 import io.sitemirror.worker.proto.DigestRequest;
 import io.sitemirror.worker.proto.DigestResponse;
-import io.sitemirror.worker.verify.RangeReader.OffsetRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -14,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
@@ -22,6 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 public final class CopyVerifier {
     private static final int MAX_PENDING_RECORDS = 50_000;
     private static final long MAX_PENDING_BYTES = 256L << 20;
+    private static final int MAX_ABSENT_KEYS = 10_000_000;
 
     /** The origin site. */
     @FunctionalInterface
@@ -48,7 +52,7 @@ public final class CopyVerifier {
             KafkaClients clients, TopicsConfig topics, List<TopicPartition> partitions) {
         int prefixLength =
                 OriginPartition.getRemoteTopicName(report.getOrigin(), "").length();
-        try (RangeReader reader = new RangeReader(clients)) {
+        try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED)) {
             for (int index = 0; index < partitions.size(); index += DigestService.MAX_RANGES_PER_REQUEST) {
                 Map<TopicPartition, OffsetRange> ranges = reader.getLogRanges(partitions.subList(
                         index, Math.min(partitions.size(), index + DigestService.MAX_RANGES_PER_REQUEST)));
@@ -70,13 +74,13 @@ public final class CopyVerifier {
         return report;
     }
 
-    private void addRecord(ConsumerRecord<byte[], byte[]> record) {
-        Objects.requireNonNull(comparisons.get(new TopicPartition(record.topic(), record.partition())))
-                .addRecord(record, hasher, this::comparePendingRanges);
-        pendingBytes += record.serializedValueSize();
+    private boolean addRecord(TopicPartition partition, LogRecord record) {
+        Objects.requireNonNull(comparisons.get(partition)).addRecord(record, hasher, this::comparePendingRanges);
+        pendingBytes += record.getHeapSize();
         if (++pendingRecordCount >= MAX_PENDING_RECORDS || pendingBytes >= MAX_PENDING_BYTES) {
             comparePendingRanges();
         }
+        return true;
     }
 
     private void comparePendingRanges() {
@@ -99,6 +103,10 @@ public final class CopyVerifier {
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "Cannot get digests from site " + report.getOrigin() + ": " + e.getMessage(), e);
+        }
+        if (pending.stream().mapToLong(PartitionComparison::getAbsentKeyCount).sum() > MAX_ABSENT_KEYS) {
+            throw new KafkaException("The compacted copies lack records of more than " + MAX_ABSENT_KEYS
+                    + " keys that the origin still has; repeat the command after the origin has compacted them");
         }
         pendingRecordCount = 0;
         pendingBytes = 0;

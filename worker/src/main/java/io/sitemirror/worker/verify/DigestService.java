@@ -5,11 +5,13 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.proto.DigestRequest;
 import io.sitemirror.worker.proto.DigestResponse;
+import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -23,6 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.IsolationLevel;
 
 /**
  * Serves {@link Service#DIGESTS}. A command asks a worker of its own site, which forwards the request to the origin, so
@@ -82,8 +85,9 @@ public final class DigestService implements AutoCloseable {
                 transport,
                 Service.DIGESTS,
                 executor,
-                (peerSite, bytes) -> CompletableFuture.completedFuture(DigestRequest.parseFrom(bytes))
-                        .thenCompose(request -> handleRequest(peerSite, request))
+                (peerSite, bytes) -> FaultHandler.guardStage(
+                                CompletableFuture.completedFuture(DigestRequest.parseFrom(bytes))
+                                        .thenCompose(request -> handleRequest(peerSite, request)))
                         .exceptionally(failure -> DigestResponse.newBuilder()
                                 .setError(String.valueOf(failure.getCause()))
                                 .build()
@@ -95,25 +99,32 @@ public final class DigestService implements AutoCloseable {
         readerThread.shutdownNow();
     }
 
+    private static CompletableFuture<byte[]> refuseRequest(String reason) {
+        return CompletableFuture.failedFuture(new IOException(reason));
+    }
+
     private CompletableFuture<byte[]> handleRequest(String peerSite, DigestRequest request) {
         if (request.getVersion() != VERSION || request.getRangesCount() > MAX_RANGES_PER_REQUEST) {
-            throw new IllegalArgumentException("Expected version %d with at most %d ranges, found version %d with %d"
+            return refuseRequest("Expected version %d with at most %d ranges, found version %d with %d"
                     .formatted(VERSION, MAX_RANGES_PER_REQUEST, request.getVersion(), request.getRangesCount()));
         }
         if (request.getOriginSite().equals(site)) {
             if (!catalog.get().loaded()) {
-                throw new IllegalStateException("Site " + site + " has not loaded its topics yet");
+                return refuseRequest("Site " + site + " has not loaded its topics yet");
             }
             Map<String, OriginTopic> topics = new HashMap<>(catalog.get().exportedTopics());
             topics.keySet().removeIf(name -> !config.get().hasFlow(site, peerSite, name));
             return CompletableFuture.supplyAsync(
-                    () -> OriginDigests.answerRequest(request, topics, () -> new RangeReader(clients))
+                    () -> OriginDigests.answerRequest(
+                                    request,
+                                    topics,
+                                    () -> new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED))
                             .toByteArray(),
                     readerThread);
         }
         SiteAssignment origin = membership.getAssignments().get().get(request.getOriginSite());
         if (origin == null || !peerSite.equals(site)) {
-            throw new IllegalStateException("Site " + site + " has no route to site " + request.getOriginSite());
+            return refuseRequest("Site " + site + " has no route to site " + request.getOriginSite());
         }
         return Requests.send(
                 transport, origin.site(), origin.leader().address(), Service.DIGESTS, request.toByteArray(), TIMEOUT);

@@ -1,19 +1,20 @@
 package io.sitemirror.worker.verify;
 
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
+import io.sitemirror.worker.kafka.fetch.RangeReader.OffsetRange;
 import io.sitemirror.worker.proto.DigestRange;
 import io.sitemirror.worker.proto.DigestRequest;
 import io.sitemirror.worker.proto.DigestResponse;
 import io.sitemirror.worker.proto.DigestResult;
 import io.sitemirror.worker.proto.RecordDigest;
 import io.sitemirror.worker.topic.OriginTopic;
-import io.sitemirror.worker.verify.RangeReader.OffsetRange;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** The origin's answer to one {@link DigestRequest}. */
@@ -74,11 +75,9 @@ final class OriginDigests {
                 Math.min(log.endOffset(), state.range.getEndOffset()));
     }
 
-    private void addRecord(ConsumerRecord<byte[], byte[]> record) {
-        RangeState state =
-                Objects.requireNonNull(exportedRanges.get(new TopicPartition(record.topic(), record.partition())));
-        RecordDigest recordDigest = hasher.hashRecord(
-                record, record.offset(), Arrays.asList(record.headers().toArray()));
+    private boolean addRecord(TopicPartition partition, LogRecord record) {
+        RangeState state = Objects.requireNonNull(exportedRanges.get(partition));
+        RecordDigest recordDigest = hasher.hashRecord(record, record.offset(), Arrays.asList(record.headers()));
         state.digest += recordDigest.getContentHash();
         if (listedRecordCount < MAX_LISTED_RECORDS) {
             listedRecordCount++;
@@ -86,5 +85,6 @@ final class OriginDigests {
         } else {
             state.result.setListedEndOffset(Math.min(state.result.getListedEndOffset(), record.offset()));
         }
+        return true;
     }
 }

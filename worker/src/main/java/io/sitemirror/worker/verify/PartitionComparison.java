@@ -1,15 +1,15 @@
 package io.sitemirror.worker.verify;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.proto.DigestRange;
 import io.sitemirror.worker.proto.DigestResult;
 import io.sitemirror.worker.proto.RecordDigest;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ final class PartitionComparison {
     private final List<RecordDigest> pendingRecords = new ArrayList<>();
 
     /** For compacted topics: records absent from the copy that no later record with their key has superseded yet. */
-    private final Map<Long, Long> absentOffsetsByKeyHash = new HashMap<>();
+    private final Map<Long, Long> absentOffsetsByKeyHash = new Long2LongOpenHashMap();
 
     private final TopicPartition partition;
     private final String originTopic;
@@ -39,9 +39,9 @@ final class PartitionComparison {
     }
 
     /** Adds the copy's next record. If it starts a new range, {@code comparePendingRange} runs first. */
-    void addRecord(ConsumerRecord<byte[], byte[]> record, RecordHasher hasher, Runnable comparePendingRange) {
-        List<Header> headers = Arrays.asList(record.headers().toArray());
-        OriginHeader header = findOriginHeader(headers);
+    void addRecord(LogRecord record, RecordHasher hasher, Runnable comparePendingRange) {
+        List<Header> headers = Arrays.asList(record.headers());
+        OriginHeader header = OriginHeader.find(record.headers()).orElse(null);
         if (header == null) {
             if (lastHeader == null) {
                 report.uncomparableRecords++;
@@ -70,6 +70,10 @@ final class PartitionComparison {
         }
         lastHeader = header;
         pendingRecords.add(hasher.hashRecord(record, header.offset(), headers.subList(0, headers.size() - 1)));
+    }
+
+    int getAbsentKeyCount() {
+        return absentOffsetsByKeyHash.size();
     }
 
     DigestRange createPendingRange() {
@@ -105,7 +109,10 @@ final class PartitionComparison {
     }
 
     void finishComparison() {
-        absentOffsetsByKeyHash.values().stream().sorted().forEach(this::reportMissingRecord);
+        absentOffsetsByKeyHash.values().stream()
+                .mapToLong(Long::longValue)
+                .sorted()
+                .forEach(this::reportMissingRecord);
         report.trailingOffsets += trailingOffsets;
         report.partitionCount++;
     }
@@ -159,16 +166,5 @@ final class PartitionComparison {
 
     private long getEndOffset() {
         return lastHeader == null ? 0 : lastHeader.offset() + 1;
-    }
-
-    private static @Nullable OriginHeader findOriginHeader(List<Header> headers) {
-        Header last = headers.isEmpty() ? null : headers.get(headers.size() - 1);
-        try {
-            return last != null && last.key().equals(OriginHeader.KEY) && last.value() != null
-                    ? OriginHeader.decode(last.value())
-                    : null;
-        } catch (IllegalArgumentException malformedHeader) {
-            return null;
-        }
     }
 }

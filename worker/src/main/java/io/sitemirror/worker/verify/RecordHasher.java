@@ -1,13 +1,12 @@
 package io.sitemirror.worker.verify;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.sitemirror.worker.kafka.RawHeader;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.proto.RecordDigest;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ final class RecordHasher {
     }
 
     /** Hashes {@code record} with the offset and the headers that it has at its origin. */
-    RecordDigest hashRecord(ConsumerRecord<byte[], byte[]> record, long originOffset, List<Header> originHeaders) {
+    RecordDigest hashRecord(LogRecord record, long originOffset, List<Header> originHeaders) {
         addBytes(record.key());
         long keyHash = finishHash();
         addNumber(keyHash);
@@ -33,8 +32,8 @@ final class RecordHasher {
         addNumber(record.timestamp());
         addBytes(record.value());
         for (Header header : originHeaders) {
-            addBytes(header.key().getBytes(UTF_8));
-            addBytes(header.value());
+            addBytes(ByteBuffer.wrap(RawHeader.of(header).keyBytes()));
+            addBytes(header.value() == null ? null : ByteBuffer.wrap(header.value()));
         }
         return RecordDigest.newBuilder()
                 .setOffset(originOffset)
@@ -44,10 +43,10 @@ final class RecordHasher {
                 .build();
     }
 
-    private void addBytes(byte @Nullable [] bytes) {
-        addNumber(bytes == null ? -1 : bytes.length);
+    private void addBytes(@Nullable ByteBuffer bytes) {
+        addNumber(bytes == null ? -1 : bytes.remaining());
         if (bytes != null) {
-            digest.update(bytes);
+            digest.update(bytes.duplicate());
         }
     }
 

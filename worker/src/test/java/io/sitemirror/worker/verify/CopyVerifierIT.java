@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.verify.VerificationReport.Difference;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -18,6 +21,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -100,7 +104,10 @@ class CopyVerifierIT {
         copyRecords("value", 0, 1);
 
         VerificationReport report = verifyAgainst(
-                request -> OriginDigests.answerRequest(request, Map.of(), () -> new RangeReader(clients)));
+                clients,
+                topic,
+                request -> OriginDigests.answerRequest(
+                        request, Map.of(), () -> new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED)));
 
         assertThat(List.of(report.getIdenticalRecords(), report.getUncomparableRecords(), report.getTrailingOffsets()))
                 .containsExactly(0L, 2L, 0L);
@@ -108,12 +115,55 @@ class CopyVerifierIT {
 
     @Test
     void failsIfOriginIsUnreachable() {
-        VerificationReport report = verifyAgainst(request -> {
+        VerificationReport report = verifyAgainst(clients, topic, request -> {
             throw new IOException("link is down");
         });
 
         assertThat(report.isVerified()).isFalse();
         assertThat(report.getError()).isEqualTo("Cannot get digests from site east: link is down");
+    }
+
+    @Test
+    void verifiesCompressedRecordsThatTogetherExceedTheHeap() throws Exception {
+        Map<String, Object> properties = new HashMap<>(kafka.getClientProperties());
+        properties.put("compression.type", "zstd");
+        String value = "0".repeat(1_000_000);
+        copyRecords("value", 0, 1, 2, 3, 4);
+        try (var compressor = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+            for (int offset = KEYS.size(); offset < 150; offset++) {
+                compressor.send(new ProducerRecord<>(topic, 0, timestamp, null, value));
+                ProducerRecord<String, String> record = new ProducerRecord<>(copy.topic(), 0, timestamp, null, value);
+                record.headers().add(OriginHeader.KEY, new OriginHeader(topicId, 0, offset).encode());
+                compressor.send(record);
+            }
+        }
+
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx64m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        VerifierMain.class.getName(),
+                        kafka.getCluster().bootstrapServers(),
+                        topic,
+                        topicId.toString())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("150 identical records");
+    }
+
+    /** Runs both ends of a verification. Its arguments are the bootstrap servers, and the origin's name and ID. */
+    static final class VerifierMain {
+        private VerifierMain() {}
+
+        public static void main(String[] arguments) {
+            KafkaClients clients = new KafkaClients(Map.of("bootstrap.servers", arguments[0]));
+            OriginTopic origin = new OriginTopic("east", arguments[1], Uuid.fromString(arguments[2]), 1, Map.of());
+            System.out.println(
+                    verifyAgainst(clients, origin.name(), createOrigin(clients, origin))
+                                    .getIdenticalRecords() + " identical records");
+        }
     }
 
     private ProducerRecord<String, String> createRecord(String topicName, int originOffset, String value) {
@@ -133,12 +183,21 @@ class CopyVerifierIT {
 
     private VerificationReport verifyCopy(String cleanupPolicy) {
         OriginTopic originTopic = new OriginTopic("east", topic, topicId, 1, Map.of("cleanup.policy", cleanupPolicy));
-        return verifyAgainst(request ->
-                OriginDigests.answerRequest(request, Map.of(topic, originTopic), () -> new RangeReader(clients)));
+        return verifyAgainst(clients, topic, createOrigin(clients, originTopic));
     }
 
-    private VerificationReport verifyAgainst(CopyVerifier.Origin origin) {
+    private static CopyVerifier.Origin createOrigin(KafkaClients clients, OriginTopic topic) {
+        return request -> OriginDigests.answerRequest(
+                request,
+                Map.of(topic.name(), topic),
+                () -> new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED));
+    }
+
+    private static VerificationReport verifyAgainst(KafkaClients clients, String topic, CopyVerifier.Origin origin) {
         return new CopyVerifier("east", origin, progress -> {})
-                .verifyPartitions(clients, TestConfigs.createThreeSites("").topics(), List.of(copy));
+                .verifyPartitions(
+                        clients,
+                        TestConfigs.createThreeSites("").topics(),
+                        List.of(new TopicPartition("east." + topic, 0)));
     }
 }

@@ -5,17 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.mutation.annotation.NotNull;
 import com.code_intelligence.jazzer.mutation.annotation.WithSize;
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.RawHeader;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.proto.DigestRange;
 import io.sitemirror.worker.proto.DigestRequest;
 import io.sitemirror.worker.proto.DigestResponse;
 import io.sitemirror.worker.proto.DigestResult;
+import io.sitemirror.worker.testing.Allocations;
 import io.sitemirror.worker.topic.OriginTopic;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.MockConsumer;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 
 /** An origin answers every range of a request, and no answer makes a target count a record twice. */
@@ -26,10 +33,12 @@ public class DigestMessageFuzzTest {
 
     public static void fuzzerTestOneInput(
             @NotNull DigestRequest request, @NotNull @WithSize(max = 3) List<@NotNull DigestResult> results) {
-        assertThat(answerRequest(request).getResultsCount()).isEqualTo(request.getRangesCount());
-        VerificationReport report = applyResults(results);
-        assertThat(report.getIdenticalRecords() + report.getUncomparableRecords())
-                .isLessThanOrEqualTo(RECORD_COUNT * results.size());
+        Allocations.assertAllocatesAtMost(Allocations.MAX_FUZZ_BYTES, () -> {
+            assertThat(answerRequest(request).getResultsCount()).isEqualTo(request.getRangesCount());
+            VerificationReport report = applyResults(results);
+            assertThat(report.getIdenticalRecords() + report.getUncomparableRecords())
+                    .isLessThanOrEqualTo(RECORD_COUNT * results.size());
+        });
     }
 
     @Test
@@ -43,16 +52,7 @@ public class DigestMessageFuzzTest {
     }
 
     private static DigestResponse answerRequest(DigestRequest request) {
-        MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none");
-        consumer.updateBeginningOffsets(Map.of(PARTITION, 0L));
-        consumer.updateEndOffsets(Map.of(PARTITION, RECORD_COUNT));
-        consumer.schedulePollTask(() -> {
-            for (long offset = 0; offset < RECORD_COUNT; offset++) {
-                consumer.addRecord(createRecord(offset));
-            }
-        });
-        return OriginDigests.answerRequest(
-                request, Map.of("", TOPIC, TOPIC.name(), TOPIC), () -> new RangeReader(consumer));
+        return OriginDigests.answerRequest(request, Map.of("", TOPIC, TOPIC.name(), TOPIC), InMemoryRangeReader::new);
     }
 
     private static VerificationReport applyResults(List<DigestResult> results) {
@@ -62,8 +62,8 @@ public class DigestMessageFuzzTest {
         long offset = 0;
         for (DigestResult result : results) {
             for (long endOffset = offset + RECORD_COUNT; offset < endOffset; offset++) {
-                ConsumerRecord<byte[], byte[]> record = createRecord(offset);
-                record.headers().add(OriginHeader.KEY, new OriginHeader(TOPIC.topicId(), 0, offset).encode());
+                LogRecord record = createRecord(
+                        offset, new RawHeader(OriginHeader.KEY, new OriginHeader(TOPIC.topicId(), 0, offset).encode()));
                 comparison.addRecord(record, hasher, () -> {});
             }
             comparison.applyResult(
@@ -73,7 +73,25 @@ public class DigestMessageFuzzTest {
         return report;
     }
 
-    private static ConsumerRecord<byte[], byte[]> createRecord(long offset) {
-        return new ConsumerRecord<>(PARTITION.topic(), PARTITION.partition(), offset, new byte[1], new byte[2]);
+    private static LogRecord createRecord(long offset, Header... headers) {
+        return new LogRecord(offset, 0, ByteBuffer.allocate(1), ByteBuffer.allocate(2), headers);
+    }
+
+    private static final class InMemoryRangeReader implements RangeReader {
+        @Override
+        public Map<TopicPartition, OffsetRange> getLogRanges(Collection<TopicPartition> partitions) {
+            Map<TopicPartition, OffsetRange> ranges = new HashMap<>();
+            partitions.forEach(partition -> ranges.put(partition, new OffsetRange(0, RECORD_COUNT)));
+            return ranges;
+        }
+
+        @Override
+        public void readRanges(Map<TopicPartition, OffsetRange> ranges, RecordHandler handler) {
+            ranges.forEach((partition, range) -> LongStream.range(range.firstOffset(), range.endOffset())
+                    .forEach(offset -> handler.handleRecord(partition, createRecord(offset))));
+        }
+
+        @Override
+        public void close() {}
     }
 }

@@ -25,7 +25,6 @@ final class BatchCompressor {
     private static final ThreadLocal<BatchCompressor> INSTANCE = ThreadLocal.withInitial(BatchCompressor::new);
     private static final byte[] LZ4_END_MARK = new byte[Integer.BYTES];
     private static final int BUFFER_SIZE = 1 << 20;
-    private static final int GZIP_BUFFER_SIZE = 8 << 10;
 
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(CompressionType.ZSTD.defaultLevel());
     private final byte[] input = new byte[BUFFER_SIZE];
