@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             SteadyBenchmark.class,
             PositionsBenchmark.class,
             TakeoverBenchmark.class,
+            FailuresBenchmark.class,
             DrainBenchmark.class,
             SuiteBenchmark.class
         })

@@ -43,7 +43,7 @@ abstract class Benchmark implements Callable<Integer> {
     @Option(
             names = "--outage-file",
             paramLabel = "FILE",
-            description = "With --sites: a file to which you append 'begin|end link|site SITE' for each outage.")
+            description = "With --sites: a file to which you append 'begin|end link|site|PHASE SITE' for each outage.")
     @Nullable
     Path outageFile;
 

@@ -12,16 +12,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a load and its checker, on a testbed of its own or on external clusters. */
 public final class Experiment {
+    public static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
+
     /** A copy is current if it lacks no record older than this. */
     static final int CURRENT_LAG_MS = 1_000;
 
@@ -58,6 +65,7 @@ public final class Experiment {
     private final RunClock clock = new RunClock();
     private final Workload workload;
     private final Monitor monitor;
+    private final Queue<Failure> announcedFailures = new ConcurrentLinkedQueue<>();
 
     private Experiment(
             ExperimentOptions options, Map<String, String> sites, @Nullable Testbed testbed, Progress progress) {
@@ -96,7 +104,7 @@ public final class Experiment {
             throws InterruptedException, IOException {
         Experiment experiment = new Experiment(options, sites, null, createProgress(options));
         if (outageFile != null) {
-            OutageFile outages = new OutageFile(outageFile, experiment.getChecker());
+            OutageFile outages = new OutageFile(outageFile, experiment.getChecker(), experiment.announcedFailures::add);
             experiment.monitor.schedule(
                     () -> outages.applyNewLines(experiment.getTimeMs()), Monitor.SAMPLE_INTERVAL_MS);
         }
@@ -169,6 +177,12 @@ public final class Experiment {
         }
     }
 
+    public <T> T waitForValue(String description, Supplier<Optional<T>> query) throws InterruptedException {
+        List<T> values = new ArrayList<>();
+        waitUntil(description, STEP_TIMEOUT, () -> query.get().map(values::add).isPresent());
+        return values.get(0);
+    }
+
     /** Waits, while the backlog keeps shrinking, until every copy is within 1 s of its origin; returns that time. */
     public int waitUntilCopiesAreCurrent() throws InterruptedException {
         boolean precise = workload.isLagPrecise();
@@ -181,7 +195,7 @@ public final class Experiment {
 
     private int waitForLowLag() throws InterruptedException {
         int startMs = getTimeMs();
-        LagSample lowest = new LagSample(startMs, Long.MAX_VALUE, 0, 0);
+        LagSample lowest = new LagSample(startMs, Long.MAX_VALUE, List.of(0), List.of(0), 0);
         while (true) {
             waitForNextPoll();
             LagSample sample = getLastSample();
@@ -216,6 +230,11 @@ public final class Experiment {
                 MOVE_TIMEOUT,
                 () -> move.getGroupCount() == groupCount);
         return move;
+    }
+
+    /** Returns the failures that the outage file has announced and no scenario has taken. */
+    Queue<Failure> getAnnouncedFailures() {
+        return announcedFailures;
     }
 
     ExperimentOptions getOptions() {

@@ -1,6 +1,7 @@
 package io.sitemirror.testbed.bench;
 
 import io.sitemirror.testbed.bench.HarborLink.Direction;
+import io.sitemirror.testbed.checker.LagSample;
 import io.sitemirror.testbed.checker.PartitionHistory;
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.load.PayloadEntropy;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,6 +22,7 @@ import picocli.CommandLine.Option;
         description = "Time from the return of Harbor's link until every copy is within 1 s of its origin.")
 final class RecoveryBenchmark extends Benchmark {
     private static final int PLOT_MARGIN_MS = 10_000;
+    private static final Duration WORKER_KILL_DELAY = Duration.ofSeconds(2);
     private static final String PRIORITY_TOPIC_PATTERN = ".*0-v1";
 
     @Option(names = "--outage", paramLabel = "DURATION", description = "Length of the outage. Default: 120s.")
@@ -45,6 +48,9 @@ final class RecoveryBenchmark extends Benchmark {
             description = "Give every tenth topic a higher priority, and report when those are current.")
     boolean priorityTopics;
 
+    @Option(names = "--kill-worker", description = "Kill one of Harbor's workers 2 s into the backlog. It stays down.")
+    boolean killWorker;
+
     /** Returns the shortest possible recovery, or NaN if the compressed live rate alone fills the budget. */
     static double computeLimitSeconds(
             double outageSeconds, double liveRate, double compressionRatio, double budgetRate) {
@@ -57,6 +63,10 @@ final class RecoveryBenchmark extends Benchmark {
     @Override
     void prepareOptions() {
         requireOutageSource();
+        if (killWorker && (!sites.isEmpty() || options.getWorkerCount() < 2)) {
+            throw new IllegalArgumentException(
+                    "--kill-worker needs a testbed with --workers 2 or more; with --sites, kill the worker yourself");
+        }
         if (priorityTopics) {
             if (!sites.isEmpty() || !options.workerYaml.isBlank()) {
                 throw new IllegalArgumentException(
@@ -81,11 +91,17 @@ final class RecoveryBenchmark extends Benchmark {
         Outage outage = runHarborOutage(experiment, outageDuration);
         long backlog = experiment.getLastSample().backlog();
         Measurement recovery = new Measurement(experiment);
+        if (killWorker) {
+            experiment.runFor(WORKER_KILL_DELAY);
+            experiment.printStep("Sending SIGKILL to Harbor's worker 0");
+            experiment.getTestbed().killWorker(Testbed.HARBOR, 0);
+        }
         if (priorityTopics) {
             waitUntilPriorityTopicsAreCurrent(experiment);
             report.put("priority_recovery_s", (experiment.getTimeMs() - outage.endMs()) / 1e3);
         }
-        double recoverySeconds = (experiment.waitUntilCopiesAreCurrent() - outage.endMs()) / 1e3;
+        int currentMs = experiment.waitUntilCopiesAreCurrent();
+        double recoverySeconds = (currentMs - outage.endMs()) / 1e3;
         recovery.stop();
         total.stop();
 
@@ -105,6 +121,24 @@ final class RecoveryBenchmark extends Benchmark {
         report.put("outage_s", outageSeconds);
         report.put("backlog_records", (double) backlog);
         report.put("recovery_s", recoverySeconds);
+        int harbor = experiment.getChecker().getSites().indexOf(Testbed.HARBOR);
+        List<LagSample> samples = experiment.getSamplesSince(outage.endMs());
+        report.put(
+                "recovery_inbound_s",
+                (findRecoveryMs(
+                                        samples,
+                                        currentMs,
+                                        sample -> sample.inboundLagsMs().get(harbor))
+                                - outage.endMs())
+                        / 1e3);
+        report.put(
+                "recovery_outbound_s",
+                (findRecoveryMs(
+                                        samples,
+                                        currentMs,
+                                        sample -> sample.outboundLagsMs().get(harbor))
+                                - outage.endMs())
+                        / 1e3);
         report.put("recovery_per_outage", recoverySeconds / outageSeconds);
         report.put(
                 "recovery_limit_s", computeLimitSeconds(outageSeconds, liveMegabits, compressionRatio, budgetMegabits));
@@ -128,6 +162,19 @@ final class RecoveryBenchmark extends Benchmark {
             experiment.printStep("All copies are current " + recoverySeconds + " s after the link returned");
             NorthOutage.runOnSites(experiment, northWorkerUri, report);
         }
+    }
+
+    /** Returns the time of the first sample from which one direction stayed current until {@code endMs}. */
+    static int findRecoveryMs(List<LagSample> samples, int endMs, ToIntFunction<LagSample> lagMs) {
+        int recoveryMs = endMs;
+        for (LagSample sample : samples) {
+            if (sample.timeMs() < endMs) {
+                recoveryMs = lagMs.applyAsInt(sample) > Experiment.CURRENT_LAG_MS
+                        ? endMs
+                        : Math.min(recoveryMs, sample.timeMs());
+            }
+        }
+        return recoveryMs;
     }
 
     private void reportLinkPhases(@Nullable HarborLink link, Outage outage, double recoverySeconds, Report report) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,14 @@ public final class Report {
         return section;
     }
 
+    String formatFigure(String name) {
+        return Objects.requireNonNull(figures.get(name))
+                .get()
+                .toString()
+                .replaceAll("[{}\"]", "")
+                .replaceAll("[,:]", "$0 ");
+    }
+
     void setVerdicts(List<Verdict> finalVerdicts) {
         verdicts = finalVerdicts;
     }
@@ -128,9 +137,7 @@ public final class Report {
 
     private void printText(PrintWriter out) {
         out.println();
-        figures.forEach((name, value) -> out.printf(
-                "%-44s %s%n",
-                name, value.get().toString().replaceAll("[{}\"]", "").replaceAll("[,:]", "$0 ")));
+        figures.keySet().forEach(name -> out.printf("%-44s %s%n", name, formatFigure(name)));
         out.println();
         moves.forEach((name, move) -> out.printf(
                 Locale.ROOT,

@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.chaos;
 
+import io.sitemirror.testbed.bench.SiteCluster;
 import io.sitemirror.testbed.checker.FailureScope;
 import io.sitemirror.testbed.checker.HistoryChecker;
 import io.sitemirror.testbed.checker.OutageLog;
@@ -25,7 +26,7 @@ final class BrokerFaults implements AutoCloseable {
 
     BrokerFaults(FaultContext context) {
         this.context = context;
-        cluster = new SiteCluster(context);
+        cluster = new SiteCluster(context.experiment, context.site);
     }
 
     void injectFault(FaultKind kind, MemoryDisks disks) throws InterruptedException {

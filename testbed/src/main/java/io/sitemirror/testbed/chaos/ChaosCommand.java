@@ -35,9 +35,6 @@ public final class ChaosCommand implements Callable<Integer> {
     private static final int NODES_PER_SITE = 3;
     private static final Duration WARM_UP = Duration.ofSeconds(12);
 
-    /** With Kafka's default of 30 s, the checker would measure its own clients' wait for a paused broker. */
-    private static final Duration CLIENT_REQUEST_TIMEOUT = Duration.ofSeconds(3);
-
     /** A shorter run has too few restarts to recover the CPU time that creating the archives takes. */
     private static final int MIN_FAULT_COUNT_FOR_ARCHIVES = 20;
 
@@ -71,7 +68,7 @@ public final class ChaosCommand implements Callable<Integer> {
         options.getLoad().setDefaultScale(DEFAULT_SCALE);
         options.getLoad().validate();
         options.getLoad().selectVariantBySeed();
-        options.getLoad().setRequestTimeout(CLIENT_REQUEST_TIMEOUT);
+        options.getLoad().useShortRequestTimeout();
         options.setDefaultNodeCounts(NODES_PER_SITE, NODES_PER_SITE);
         if (options.getWorkerCount() < 2) {
             throw new IllegalArgumentException("chaos needs --workers 2 or more");
@@ -123,8 +120,7 @@ public final class ChaosCommand implements Callable<Integer> {
         report.putFinal("outstanding_count", () -> (double) checker.countOutstanding());
         experiment.startLoad(WARM_UP, report);
         // A group whose site goes dark before its first checkpoint has no position. A late one still violates P5.
-        experiment.waitUntil(
-                "every group has its first positions", FaultContext.STEP_TIMEOUT, checker::hasAllPositions);
+        experiment.waitUntil("every group has its first positions", Experiment.STEP_TIMEOUT, checker::hasAllPositions);
         if (getFaultCount() >= MIN_FAULT_COUNT_FOR_ARCHIVES) {
             experiment.printStep("Creating class-data sharing archives");
             experiment.getTestbed().createClassArchives();

@@ -7,16 +7,12 @@ import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /** What the steps of one fault share. */
 final class FaultContext {
-    static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
 
     final Experiment experiment;
     final Testbed testbed;
@@ -53,17 +49,11 @@ final class FaultContext {
         experiment.getChecker().endOutage(outage, Testbed.SITES.indexOf(site), experiment.getTimeMs());
     }
 
-    <T> T waitForValue(String description, Supplier<Optional<T>> query) throws InterruptedException {
-        List<T> values = new ArrayList<>();
-        waitUntil(description, () -> query.get().map(values::add).isPresent());
-        return values.get(0);
-    }
-
     void waitRandomTime(int minMs, int maxMs) throws InterruptedException {
         experiment.runFor(Duration.ofMillis(random.nextInt(minMs, maxMs)));
     }
 
     void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
-        experiment.waitUntil(description + " (" + kind + " at " + site + ")", STEP_TIMEOUT, condition);
+        experiment.waitUntil(description + " (" + kind + " at " + site + ")", Experiment.STEP_TIMEOUT, condition);
     }
 }

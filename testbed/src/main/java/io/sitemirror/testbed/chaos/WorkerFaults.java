@@ -41,7 +41,7 @@ final class WorkerFaults {
     }
 
     int findLeader() throws InterruptedException {
-        return context.waitForValue("the workers have a leader", this::fetchLeader);
+        return context.experiment.waitForValue("the workers of " + context.site + " have a leader", this::fetchLeader);
     }
 
     void killWorker(int index) throws InterruptedException {

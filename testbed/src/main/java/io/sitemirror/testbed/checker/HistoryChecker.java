@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.checker;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -173,21 +174,24 @@ public final class HistoryChecker {
     /** Measures the lag of every copy, and adds it to the running windows. */
     public LagSample sampleLag(int nowMs) {
         long backlog = 0;
-        int maxLagMs = 0;
+        int[] inboundLagsMs = new int[run.sites.size()];
+        int[] outboundLagsMs = new int[run.sites.size()];
         for (PartitionHistory partition : partitions) {
             partition.trimAcknowledgementTimes(nowMs);
             for (int site = 0; site < run.sites.size(); site++) {
                 int lagMs = site == partition.getOrigin() ? 0 : partition.getLagMs(site, nowMs);
                 if (lagMs > 0) {
                     backlog += partition.getBacklog(site);
-                    maxLagMs = Math.max(maxLagMs, lagMs);
+                    inboundLagsMs[site] = Math.max(inboundLagsMs[site], lagMs);
+                    outboundLagsMs[partition.getOrigin()] = Math.max(outboundLagsMs[partition.getOrigin()], lagMs);
                     for (MeasurementWindow window : run.windows) {
                         window.recordSampledLag(partition, site, lagMs);
                     }
                 }
             }
         }
-        return new LagSample(nowMs, backlog, maxLagMs, (int) run.recentCheckpointAgeMs.getThenReset());
+        return new LagSample(nowMs, backlog, IntArrayList.wrap(inboundLagsMs), IntArrayList.wrap(outboundLagsMs), (int)
+                run.recentCheckpointAgeMs.getThenReset());
     }
 
     /** Returns whether every group has a position for each of its partitions at every other site. */

@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,11 @@ public final class MeasurementWindow {
     /** Returns a percentile of the lag of the probed records of one flow, or NaN if there were none. */
     public double getCopyLagMs(int origin, int target, double percentile) {
         return getPercentile(copyLagsMs[origin * siteCount + target], percentile);
+    }
+
+    /** Returns the highest sampled lag of any copy. */
+    public int getMaxLagMs() {
+        return IntStream.range(0, maxLagsMs.length()).map(maxLagsMs::get).max().orElse(0);
     }
 
     /** Returns the highest sampled lag of one copy. */

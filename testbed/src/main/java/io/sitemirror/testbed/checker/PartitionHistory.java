@@ -186,6 +186,15 @@ public final class PartitionHistory {
         }
     }
 
+    public synchronized int getAcknowledgedCount() {
+        return acknowledgedCount;
+    }
+
+    /** Returns one more than the sequence of the last record that was read at {@code site}. */
+    public synchronized int getEndSequence(int site) {
+        return logs[site].getEndSequence();
+    }
+
     /** Returns the number of saved records that {@code site} lacks. */
     synchronized int getBacklog(int site) {
         return Math.max(0, acknowledgedCount - logs[site].getEndSequence());

@@ -12,6 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Implements faults with signals and shaper requests. It holds no state beyond the testbed's directory. */
 final class ProcessTestbed implements Testbed {
@@ -255,6 +258,20 @@ final class ProcessTestbed implements Testbed {
                                 process.cpuNanos(),
                                 process.rssBytes())))
                 .toList();
+    }
+
+    @Override
+    public OptionalInt getMaxBrokerConnectionCount() {
+        Set<Integer> brokerPorts = Node.listAllNodes(options).stream()
+                .filter(node -> node.role() == Role.BROKER)
+                .map(brokers.ports()::getMainPort)
+                .collect(Collectors.toSet());
+        ConnectionTable connections = Io.callUnchecked(() -> new ConnectionTable(brokerPorts));
+        return getProcessUsage().stream()
+                .filter(process -> process.role() == Role.WORKER)
+                .flatMap(process -> connections.countConnections(process.pid()).stream())
+                .mapToInt(Integer::intValue)
+                .max();
     }
 
     @Override

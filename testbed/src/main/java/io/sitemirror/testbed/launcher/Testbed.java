@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * Three running sites and the faults that can be injected into them. Indexes start at 0. An invalid site or index
@@ -150,6 +151,9 @@ public interface Testbed extends AutoCloseable {
 
     /** Returns the resource use of every running process. */
     List<ProcessUsage> getProcessUsage();
+
+    /** Returns the most connections that any worker has to one broker, or nothing if there are none or the system is not Linux. */
+    OptionalInt getMaxBrokerConnectionCount();
 
     /** Kills all processes and deletes the brokers' data. Logs and configuration files remain. */
     @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -17,6 +18,7 @@ final class LoadContext {
     final LoadOptions options;
     final RunClock clock;
     final HistoryChecker checker;
+    final List<TransactionTimes> transactionTimes;
     final LongAdder scheduledRecords = new LongAdder();
     final LongAdder savedRecords = new LongAdder();
     final LongAdder payloadBytes = new LongAdder();
@@ -39,6 +41,8 @@ final class LoadContext {
         this.options = options;
         this.clock = clock;
         checker = new HistoryChecker(List.copyOf(sites.keySet()));
+        transactionTimes =
+                Stream.generate(TransactionTimes::new).limit(sites.size()).toList();
         bootstrapServers = List.copyOf(sites.values());
     }
 

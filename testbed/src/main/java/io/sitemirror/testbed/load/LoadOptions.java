@@ -106,9 +106,13 @@ public final class LoadOptions {
         topicConfig = config;
     }
 
-    /** Sets {@code request.timeout.ms} of all clients. */
-    public void setRequestTimeout(Duration timeout) {
-        requestTimeout = timeout;
+    /** With Kafka's {@code request.timeout.ms} of 30 s, the checker would measure its own clients' wait for a paused broker. */
+    public void useShortRequestTimeout() {
+        requestTimeout = Duration.ofSeconds(3);
+    }
+
+    public void enableTransactions() {
+        transactional = true;
     }
 
     /** Sets the scale that applies without {@code --scale}. */

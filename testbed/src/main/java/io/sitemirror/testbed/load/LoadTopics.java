@@ -12,10 +12,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -90,6 +92,12 @@ final class LoadTopics {
 
     Set<String> listNames(int site) throws InterruptedException {
         return getResult(sites.get(site).admin().listTopics().names(), "list topics", site);
+    }
+
+    Set<Integer> listBrokerIds(int site) throws InterruptedException {
+        return getResult(sites.get(site).admin().describeCluster().nodes(), "list brokers", site).stream()
+                .map(Node::id)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the groups and partitions that have a replica on one broker. */

@@ -171,15 +171,20 @@ final class SiteProducer implements ClientTask {
             return;
         }
         producer.commitTransaction();
+        context.transactionTimes
+                .get(site)
+                .recordTransaction(uncommittedWrites.get(0).sentMs, context.clock.getTimeMs());
         uncommittedWrites.forEach(Write::acknowledge);
         uncommittedWrites.clear();
         if (++transactionCount % COMMITS_PER_ABORT == 0) {
+            int beginMs = context.clock.getTimeMs();
             producer.beginTransaction();
             for (int count = 0; count < ABORTED_RECORD_COUNT; count++) {
                 sendRecord(true);
             }
             producer.flush();
             producer.abortTransaction();
+            context.transactionTimes.get(site).recordTransaction(beginMs, context.clock.getTimeMs());
         }
     }
 }

@@ -140,6 +140,22 @@ public final class Workload implements AutoCloseable {
         return topics.describeBroker(site, brokerId);
     }
 
+    public BrokerProbe startBrokerProbe(int site) throws InterruptedException {
+        BrokerProbe probe = new BrokerProbe(context.clock, sites.get(site).observerLoop(), topics.listBrokerIds(site));
+        probe.start();
+        return probe;
+    }
+
+    public StableOffsetProbe startStableOffsetProbe(int site) {
+        StableOffsetProbe probe = new StableOffsetProbe(context, site, sites.get(site));
+        sites.get(site).eventLoop().execute(probe::fetchAllGroups);
+        return probe;
+    }
+
+    public TransactionTimes getTransactionTimes(int site) {
+        return context.transactionTimes.get(site);
+    }
+
     /** Throws if a client has ended with an exception. */
     public void checkClients() {
         IllegalStateException failure = clientFailure.get();

@@ -48,7 +48,24 @@ class ReportTest {
 
     @Test
     void interpolatesDrainTime() {
-        List<LagSample> samples = List.of(new LagSample(1_000, 100, 0, 0), new LagSample(2_000, 0, 0, 0));
+        List<LagSample> samples = List.of(createSample(1_000, 100, 0), createSample(2_000, 0, 0));
         assertThat(DrainBenchmark.findCrossingSeconds(samples, 25)).isEqualTo(1.75);
+    }
+
+    @Test
+    void directionRecoversWhenItsLagStaysLow() {
+        List<LagSample> samples = List.of(
+                createSample(100, 0, 900),
+                createSample(200, 0, 1_001),
+                createSample(300, 0, 1_000),
+                createSample(400, 0, 0),
+                createSample(600, 0, 5_000));
+
+        assertThat(RecoveryBenchmark.findRecoveryMs(samples, 500, LagSample::maxLagMs))
+                .isEqualTo(300);
+    }
+
+    private static LagSample createSample(int timeMs, long backlog, int lagMs) {
+        return new LagSample(timeMs, backlog, List.of(lagMs), List.of(lagMs), 0);
     }
 }

@@ -31,7 +31,8 @@ class RecordPromisesTest {
         history.writeRecords(2);
         history.appendRecords(EAST, 0, 1);
         history.nowMs += 60_000;
-        assertThat(checker.sampleLag(history.nowMs)).isEqualTo(new LagSample(history.nowMs, 2, 60_000, 0));
+        assertThat(checker.sampleLag(history.nowMs))
+                .isEqualTo(new LagSample(history.nowMs, 2, List.of(0, 0, 60_000), List.of(60_000, 0, 0), 0));
         checker.endOutage(Kind.LINK, HARBOR, history.nowMs);
         history.appendRecords(HARBOR, 0, 1);
         history.commitPosition(2);

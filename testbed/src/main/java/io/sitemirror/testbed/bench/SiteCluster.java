@@ -1,4 +1,4 @@
-package io.sitemirror.testbed.chaos;
+package io.sitemirror.testbed.bench;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -15,7 +15,7 @@ import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.KafkaFuture;
 
 /** Queries of one site's cluster, which are repeated until a broker answers. */
-final class SiteCluster implements AutoCloseable {
+public final class SiteCluster implements AutoCloseable {
     private static final String WORKER_GROUP = "__sitemirror.workers";
 
     /** Short, because a request to a paused broker delays the end of the outage that the checker records. */
@@ -27,21 +27,23 @@ final class SiteCluster implements AutoCloseable {
         KafkaFuture<T> send() throws ExecutionException, InterruptedException;
     }
 
-    private final FaultContext context;
+    private final Experiment experiment;
+    private final String site;
     private final Admin admin;
 
-    SiteCluster(FaultContext context) {
-        this.context = context;
+    public SiteCluster(Experiment experiment, String site) {
+        this.experiment = experiment;
+        this.site = site;
         admin = Admin.create(Map.of(
                 AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG,
-                context.testbed.getBootstrapServers(context.site),
+                experiment.getTestbed().getBootstrapServers(site),
                 AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG,
                 REQUEST_TIMEOUT_MS,
                 AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG,
                 5 * REQUEST_TIMEOUT_MS));
     }
 
-    int findController() throws InterruptedException {
+    public int findController() throws InterruptedException {
         return waitForResult(
                         "a controller is active",
                         () -> admin.describeMetadataQuorum().quorumInfo(),
@@ -49,7 +51,7 @@ final class SiteCluster implements AutoCloseable {
                 .leaderId();
     }
 
-    int findWorkerGroupCoordinator() throws InterruptedException {
+    public int findWorkerGroupCoordinator() throws InterruptedException {
         return waitForResult(
                 "the workers' group has a coordinator",
                 () -> admin.describeClassicGroups(List.of(WORKER_GROUP))
@@ -60,7 +62,7 @@ final class SiteCluster implements AutoCloseable {
     }
 
     /** The controller moves a broker's leaderships in the same step in which it fences the broker. */
-    void waitUntilFenced(int broker) throws InterruptedException {
+    public void waitUntilFenced(int broker) throws InterruptedException {
         waitForResult(
                 "broker " + broker + " is fenced",
                 () -> admin.describeCluster().nodes(),
@@ -68,7 +70,7 @@ final class SiteCluster implements AutoCloseable {
     }
 
     /** Waits until all replicas are in sync, and then lets each broker lead its share of the partitions again. */
-    void restoreLeaders() throws InterruptedException {
+    public void restoreLeaders() throws InterruptedException {
         waitForResult(
                 "all replicas are in sync",
                 this::describeAllTopics,
@@ -98,7 +100,8 @@ final class SiteCluster implements AutoCloseable {
 
     private <T> T waitForResult(String description, Query<T> query, Predicate<T> condition)
             throws InterruptedException {
-        return context.waitForValue(description, () -> sendQuery(query).filter(condition));
+        return experiment.waitForValue(
+                description + " at " + site, () -> sendQuery(query).filter(condition));
     }
 
     private static <T> Optional<T> sendQuery(Query<T> query) {
