@@ -121,7 +121,7 @@ class FailoverScenarioTest {
         mesh.sites.stream().filter(site -> mesh.isConnected(site, east)).forEach(site -> {
             response.addCompleteSites(site.name);
             site.workers.forEach(worker -> worker.mirror.getRunningShards().forEach(shard -> {
-                GroupInspector inspector = new GroupInspector(shard, worker, worker.process.getNanoTime());
+                GroupInspector inspector = new GroupInspector(shard, worker.translator, worker.process.getNanoTime());
                 shard.state
                         .groups
                         .values()

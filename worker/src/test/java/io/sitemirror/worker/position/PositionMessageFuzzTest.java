@@ -90,7 +90,7 @@ public class PositionMessageFuzzTest extends PositionScenario {
     /** Sends {@code query} as a command at East and as a worker of North. */
     private void sendQuery(PositionsRequest query) {
         for (String site : List.of("east", "north")) {
-            for (SimulatedSite.Worker worker : east.workers) {
+            for (AbstractSite.Worker worker : east.workers) {
                 mesh.network
                         .connectClient(site, "east", worker.membership.getSelf().address(), Service.POSITIONS)
                         .send(query.toBuilder().setForwarded(true).build());

@@ -10,6 +10,7 @@ import io.sitemirror.worker.kafka.group.GroupRecordDecoder;
 import io.sitemirror.worker.kafka.group.GroupWriter;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.testing.SimulatedBrokers;
 import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.nio.ByteBuffer;
@@ -69,7 +70,11 @@ final class SimulatedGroupCoordinator {
     }
 
     SimulatedLog getLog(String topic, String group) {
-        return cluster.getLog(new TopicPartition(topic, ClampedPosition.getGroupPartition(group, readOffsets.length)));
+        return cluster.getLog(getPartition(topic, group));
+    }
+
+    TopicPartition getPartition(String topic, String group) {
+        return new TopicPartition(topic, ClampedPosition.getGroupPartition(group, readOffsets.length));
     }
 
     /** Commits as an application; null removes the offset. */
@@ -141,13 +146,16 @@ final class SimulatedGroupCoordinator {
                     return;
                 }
                 busyUntilNanos = Math.max(busyUntilNanos, clock.getNanoTime()) + serviceTime.toNanos();
+                Runnable sendCommit = () -> cluster.sendWrite(
+                        process,
+                        getPartition(GroupRecord.TOPIC, group),
+                        () -> appendTranslations(producer, group, commits),
+                        cluster.delayByReplication(process, onResult),
+                        onFailure);
+                TopicPartition verifier = SimulatedBrokers.getTransactionPartition(producer.transactionalId());
                 process.schedule(
                         Duration.ofNanos(busyUntilNanos - clock.getNanoTime()),
-                        () -> cluster.sendRequest(
-                                process,
-                                () -> appendTranslations(producer, group, commits),
-                                cluster.delayByReplication(process, onResult),
-                                onFailure));
+                        verified ? sendCommit : () -> cluster.getBrokers().runWhenReadable(verifier, sendCommit));
             }
 
             @Override
@@ -171,8 +179,9 @@ final class SimulatedGroupCoordinator {
                                 record.value() == null ? null : ByteBuffer.wrap(record.value()),
                                 new Header[0]))
                         .toList();
-                cluster.sendRequest(
+                cluster.sendWrite(
                         process,
+                        partition,
                         () -> cluster.getLog(partition).appendTransactionalRecords(producer, batch),
                         cluster.delayByReplication(
                                 process,
@@ -189,6 +198,10 @@ final class SimulatedGroupCoordinator {
             return commits.keySet().stream()
                     .collect(Collectors.toMap(
                             partition -> partition, partition -> new GroupAuthorizationException(group)));
+        }
+        readLogs();
+        if (!openTransactions.containsKey(producer.producerId())) {
+            cluster.getCoordinator().verifyPartition(producer, getPartition(GroupRecord.TOPIC, group));
         }
         beforeTranslation.run();
         getLog(GroupRecord.TOPIC, group)

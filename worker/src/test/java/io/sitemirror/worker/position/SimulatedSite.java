@@ -2,20 +2,10 @@ package io.sitemirror.worker.position;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.config.HostPort;
-import io.sitemirror.worker.coordination.SiteAssignment;
-import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
-import io.sitemirror.worker.position.session.ShardContext;
-import io.sitemirror.worker.runtime.ObservableValue;
-import io.sitemirror.worker.status.CheckpointStatus;
-import io.sitemirror.worker.status.Problem;
-import io.sitemirror.worker.status.ProblemRegistry;
-import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.testing.SimulatedProcess;
-import io.sitemirror.worker.testing.StaticMembership;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -27,55 +17,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One site with two workers that run the production classes. Every site has the topic {@code orders} with one
+ * A site whose log offsets a scenario sets directly. Every site has the topic {@code orders} with one
  * partition. A copy's offsets are those of its origin plus a constant, so that an untranslated offset is always wrong.
  */
-final class SimulatedSite {
+final class SimulatedSite extends AbstractSite {
     private static final Uuid TOPIC_ID = new Uuid(1, 1);
     private static final String TOPIC = "orders";
 
-    /** One worker process. */
-    final class Worker implements OffsetTranslator {
-        final SimulatedProcess process = new SimulatedProcess(mesh.simulation, clockSkew);
-        final ProblemRegistry problems = new ProblemRegistry();
-        final StaticMembership membership;
-        final PositionMirror mirror;
+    /** Converts by the offsets that the test has set. */
+    private final class ScriptedTranslator implements OffsetTranslator {
         private final Set<OriginPosition> lookedUpPositions = new HashSet<>();
+        private final SimulatedProcess process;
         private ChangeListener changeListener;
 
-        Worker(int index) {
-            WorkerInfo self = new WorkerInfo(new HostPort(name, index + 1), mesh.random.nextLong());
-            membership = new StaticMembership(name, self);
-            ShardContext context = new ShardContext(
-                    process,
-                    cluster.createLogReader(process),
-                    cluster.createTransactionClient(process),
-                    coordinator.createWriter(process),
-                    process,
-                    coordinator.createWriter(process),
-                    mesh.translatorDecorator.apply(this),
-                    problems);
-            mirror = new PositionMirror(
-                    name,
-                    context,
-                    mesh.network.addWorker(name, self.address(), process),
-                    membership,
-                    mesh.config,
-                    catalog);
-            mirror.start();
-            mirror.enableShards();
-        }
-
-        boolean isAlive() {
-            return !process.isKilled() && !process.isPaused();
+        ScriptedTranslator(SimulatedProcess process) {
+            this.process = process;
         }
 
         @Override
@@ -115,12 +78,6 @@ final class SimulatedSite {
         }
     }
 
-    final String name;
-    final SimulatedCluster cluster;
-    final SimulatedGroupCoordinator coordinator;
-    final ObservableValue<TopicCatalog> catalog;
-    final List<Worker> workers = new ArrayList<>();
-
     /** The first origin offset that this site still holds of every partition. */
     long startOffset;
 
@@ -128,22 +85,22 @@ final class SimulatedSite {
     Duration lookupDelay = Duration.ZERO;
 
     private final Map<String, Long> endOffsets = new HashMap<>();
-    private final SimulatedMesh mesh;
-    private final Duration clockSkew;
-    private final int shardCount;
+    private final List<ScriptedTranslator> translators = new ArrayList<>();
+    private final UnaryOperator<OffsetTranslator> translatorDecorator;
     private boolean catalogCurrent = true;
 
-    SimulatedSite(SimulatedMesh mesh, String name) {
-        this.mesh = mesh;
-        this.name = name;
-        clockSkew = Duration.ofHours(mesh.random.nextInt(3) - 1);
-        shardCount = 1 + mesh.random.nextInt(2);
-        cluster = new SimulatedCluster(mesh.simulation, mesh.random);
-        coordinator =
-                new SimulatedGroupCoordinator(cluster, new SimulatedProcess(mesh.simulation, clockSkew), shardCount);
+    SimulatedSite(AbstractMesh<?> mesh, String name, UnaryOperator<OffsetTranslator> translatorDecorator) {
+        super(mesh, name);
+        this.translatorDecorator = translatorDecorator;
         SimulatedMesh.SITE_NAMES.forEach(origin -> endOffsets.put(origin, 0L));
-        catalog = new ObservableValue<>(createCatalog(1));
-        workers.addAll(List.of(new Worker(0), new Worker(1)));
+        catalog.set(createCatalog(1));
+    }
+
+    @Override
+    OffsetTranslator startRecordPath(Worker worker) {
+        ScriptedTranslator translator = new ScriptedTranslator(worker.process);
+        translators.add(translator);
+        return translatorDecorator.apply(translator);
     }
 
     TopicPartition getPartition(String origin) {
@@ -167,15 +124,15 @@ final class SimulatedSite {
     void setEndOffset(String origin, long originOffset) {
         long previousOffset = endOffsets.put(origin, originOffset);
         if (previousOffset != originOffset) {
-            workers.forEach(
-                    worker -> worker.changeListener.onChange(getPartition(origin), originOffset < previousOffset));
+            translators.forEach(translator ->
+                    translator.changeListener.onChange(getPartition(origin), originOffset < previousOffset));
         }
     }
 
     void setCatalogCurrent(boolean current) {
         catalogCurrent = current;
-        workers.forEach(worker ->
-                endOffsets.keySet().forEach(origin -> worker.changeListener.onChange(getPartition(origin), false)));
+        translators.forEach(translator ->
+                endOffsets.keySet().forEach(origin -> translator.changeListener.onChange(getPartition(origin), false)));
     }
 
     void commitPosition(String group, String origin, long originOffset) {
@@ -199,73 +156,6 @@ final class SimulatedSite {
 
     void leaveGroup(String group) {
         joinGroup(group, List.of());
-    }
-
-    /** Returns the assignment among the workers that are alive, or null if there are none. */
-    @Nullable
-    SiteAssignment createAssignment() {
-        List<WorkerInfo> alive = workers.stream()
-                .filter(Worker::isAlive)
-                .map(worker -> worker.membership.getSelf())
-                .toList();
-        return alive.isEmpty()
-                ? null
-                : new SiteAssignment(
-                        name,
-                        1,
-                        alive,
-                        alive.get(0),
-                        List.of(),
-                        Map.of(),
-                        IntStream.range(0, shardCount)
-                                .mapToObj(index -> alive.get(index % alive.size()))
-                                .toList());
-    }
-
-    void killWorkers() {
-        workers.forEach(worker -> worker.process.kill());
-    }
-
-    /** Kills the workers and restarts the coordinators. */
-    void stopSite() {
-        killWorkers();
-        IntStream.range(0, shardCount)
-                .forEach(index -> cluster.getLog(new TopicPartition(GroupRecord.TOPIC, index))
-                        .electLeader());
-    }
-
-    /** Leaves the transactions prepared that have a marker which {@code filter} selects by transactional ID and partition. */
-    void dropMarkers(BiPredicate<String, TopicPartition> filter) {
-        cluster.getCoordinator().setMarkerDropFilter(filter);
-    }
-
-    void restoreMarkers() {
-        dropMarkers((transactionalId, partition) -> false);
-        cluster.getCoordinator().resendDroppedMarkers();
-    }
-
-    /** Resumes paused workers and replaces killed ones. */
-    void restoreWorkers() {
-        for (int index = 0; index < workers.size(); index++) {
-            if (workers.get(index).process.isKilled()) {
-                workers.set(index, new Worker(index));
-            }
-            workers.get(index).process.resume();
-        }
-    }
-
-    List<String> getProblemKinds() {
-        return workers.stream()
-                .flatMap(worker -> worker.problems.getProblems().stream())
-                .map(Problem::kind)
-                .toList();
-    }
-
-    List<CheckpointStatus> getStatus(String source) {
-        return workers.stream()
-                .flatMap(worker -> worker.mirror.getStatus().stream())
-                .filter(status -> status.source().equals(source))
-                .toList();
     }
 
     boolean hasConflict(String group, String origin) {

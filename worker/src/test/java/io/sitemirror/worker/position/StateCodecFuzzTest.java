@@ -68,11 +68,11 @@ public class StateCodecFuzzTest {
         new TranslationPlanner(
                         state,
                         new ShardSummary(new ProblemRegistry(), MESH.simulation),
-                        SITE.workers.get(0),
+                        SITE.workers.get(0).translator,
                         MESH.simulation,
                         new ActivityDetector(MESH.simulation))
                 .planWrites();
-        new CommitConverter(state, SITE.workers.get(0)).convertCommits();
+        new CommitConverter(state, SITE.workers.get(0).translator).convertCommits();
         new ExpirySweep(state, MESH.simulation, 0).runStep(Duration.ZERO);
         StateCodec.drainClampedChanges(state);
         for (KeyValue change : StateCodec.drainChanges(state, progress)) {

@@ -7,6 +7,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
@@ -28,6 +29,7 @@ public final class SimulatedCluster {
 
     private final Map<TopicPartition, SimulatedLog> logs = new LinkedHashMap<>();
     private final SimulatedTransactionCoordinator coordinator = new SimulatedTransactionCoordinator(this);
+    private final SimulatedBrokers brokers = new SimulatedBrokers(this);
     private final ManualScheduler simulation;
     private final Random random;
     private Duration producerExpiration = Duration.ofDays(1);
@@ -66,6 +68,14 @@ public final class SimulatedCluster {
     /** Returns the log of {@code partition}, or null if there is none. */
     public SimulatedLog getLog(TopicPartition partition) {
         return logs.get(partition);
+    }
+
+    public List<TopicPartition> getPartitions() {
+        return List.copyOf(logs.keySet());
+    }
+
+    public SimulatedBrokers getBrokers() {
+        return brokers;
     }
 
     public SimulatedTransactionCoordinator getCoordinator() {
@@ -157,6 +167,37 @@ public final class SimulatedCluster {
         });
     }
 
+    /**
+     * As {@link #sendRequest}, for a write to {@code partition}. It waits for the failover of a follower, and fails
+     * after that of the leader.
+     */
+    public <T> void sendWrite(
+            Scheduler process,
+            TopicPartition partition,
+            Supplier<T> handler,
+            Consumer<T> onResult,
+            Consumer<KafkaException> onError) {
+        boolean leaderFailed = brokers.isReadStalled(partition);
+        brokers.runWhenWritable(partition, () -> {
+            if (leaderFailed) {
+                process.execute(
+                        () -> onError.accept(new DisconnectException("The leader of " + partition + " failed.")));
+            } else {
+                sendRequest(process, handler, onResult, onError);
+            }
+        });
+    }
+
+    /** As {@link #sendRequest}, for a read of {@code partition}. It waits for the failover of the leader. */
+    public <T> void sendRead(
+            Scheduler process,
+            TopicPartition partition,
+            Supplier<T> handler,
+            Consumer<T> onResult,
+            Consumer<KafkaException> onError) {
+        brokers.runWhenReadable(partition, () -> sendRequest(process, handler, onResult, onError));
+    }
+
     /** Sets how long a write to a coordinator or in a transaction waits for its replicas. */
     public void setReplicationDelay(Duration delay) {
         replicationDelay = delay;
@@ -175,8 +216,12 @@ public final class SimulatedCluster {
     }
 
     /** Runs {@code appendMarker} after one network delay, and the replication of the decision and of the marker. */
-    void scheduleMarker(Runnable appendMarker) {
-        simulation.schedule(drawDelay().plus(replicationDelay.multipliedBy(2)), appendMarker);
+    void scheduleMarker(String transactionalId, TopicPartition partition, Runnable appendMarker) {
+        simulation.schedule(
+                drawDelay().plus(replicationDelay.multipliedBy(2)),
+                () -> brokers.runWhenWritable(
+                        SimulatedBrokers.getTransactionPartition(transactionalId),
+                        () -> brokers.runWhenWritable(partition, appendMarker)));
     }
 
     Random getRandom() {

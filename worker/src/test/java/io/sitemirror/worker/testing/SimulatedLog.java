@@ -312,7 +312,7 @@ public final class SimulatedLog {
         waiters.add(waiter);
     }
 
-    private void notifyWaiters() {
+    void notifyWaiters() {
         waiters.forEach(clock::execute);
         waiters.clear();
     }

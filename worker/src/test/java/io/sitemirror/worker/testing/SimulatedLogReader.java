@@ -104,8 +104,9 @@ final class SimulatedLogReader implements LogReader {
 
         Read<T> send() {
             if (!cancelled) {
-                cluster.sendRequest(
+                cluster.sendRead(
                         process,
+                        partition,
                         this::handleAtBroker,
                         result -> {
                             if (!cancelled) {

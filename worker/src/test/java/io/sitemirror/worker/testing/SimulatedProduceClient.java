@@ -35,7 +35,7 @@ final class SimulatedProduceClient implements ProduceClient {
 
             @Override
             public int getLeaderId() {
-                return 0;
+                return cluster.getBrokers().getLeaderId(partition.topicPartition());
             }
 
             @Override
@@ -60,8 +60,9 @@ final class SimulatedProduceClient implements ProduceClient {
             @Override
             public void append(ProduceBatch batch, AppendListener listener) {
                 int leaderEpoch = findCurrentEpoch();
-                cluster.submitProduceRequest(() -> cluster.sendRequest(
+                cluster.submitProduceRequest(() -> cluster.sendWrite(
                         process,
+                        partition.topicPartition(),
                         () -> findLog()
                                 .orElseThrow(this::createMissingTopicError)
                                 .checkConnection(leaderEpoch)

@@ -97,6 +97,13 @@ public final class SimulatedTransactionCoordinator {
         return () -> delivery.complete(null);
     }
 
+    /** Throws the broker's error unless {@code partition} is in the open transaction of {@code producer}. */
+    public void verifyPartition(ProducerIdentity producer, TopicPartition partition) {
+        if (!getTransaction(producer).partitions.contains(partition)) {
+            throw new InvalidTxnStateException("Partition " + partition + " was not added to the transaction.");
+        }
+    }
+
     TransactionClient createClient(Scheduler process) {
         return new Client(process);
     }
@@ -195,7 +202,7 @@ public final class SimulatedTransactionCoordinator {
         }
 
         private void sendMarker(TopicPartition partition, ProducerIdentity identity, boolean commit) {
-            cluster.scheduleMarker(() -> {
+            cluster.scheduleMarker(identity.transactionalId(), partition, () -> {
                 SimulatedLog log = cluster.getLog(partition);
                 SimulatedLog.Health health = log == null ? SimulatedLog.Health.LEADERLESS : log.getHealth();
                 if (health == SimulatedLog.Health.BELOW_MIN_ISR) {
@@ -234,6 +241,7 @@ public final class SimulatedTransactionCoordinator {
                 Consumer<ProducerIdentity> onSuccess,
                 Consumer<KafkaException> onFailure) {
             sendRequest(
+                    transactionalId,
                     () -> transactions
                             .computeIfAbsent(transactionalId, id -> new Transaction(id, 0))
                             .initProducer(timeout),
@@ -246,8 +254,9 @@ public final class SimulatedTransactionCoordinator {
                 String transactionalId,
                 Consumer<Optional<PreparedTransaction>> onResult,
                 Consumer<KafkaException> onFailure) {
-            cluster.sendRequest(
+            cluster.sendRead(
                     process,
+                    SimulatedBrokers.getTransactionPartition(transactionalId),
                     () -> Optional.ofNullable(transactions.get(transactionalId))
                             .filter(transaction -> transaction.pendingMarkerCount > 0)
                             .map(Transaction::describe),
@@ -262,7 +271,11 @@ public final class SimulatedTransactionCoordinator {
                 Consumer<Map<TopicPartition, KafkaException>> onResult,
                 Consumer<KafkaException> onFailure) {
             List<TopicPartition> additions = List.copyOf(partitions);
-            sendRequest(() -> getTransaction(producer).addPartitions(additions), onResult, onFailure);
+            sendRequest(
+                    producer.transactionalId(),
+                    () -> getTransaction(producer).addPartitions(additions),
+                    onResult,
+                    onFailure);
         }
 
         @Override
@@ -304,6 +317,7 @@ public final class SimulatedTransactionCoordinator {
                 }
             }
             retryUntil(
+                    producer.transactionalId(),
                     process.getNanoTime() + RETRY_TIMEOUT.toNanos(),
                     resend,
                     handler,
@@ -311,22 +325,32 @@ public final class SimulatedTransactionCoordinator {
                     onFailure);
         }
 
-        private <T> void sendRequest(Supplier<T> handler, Consumer<T> onResult, Consumer<KafkaException> onFailure) {
-            retryUntil(process.getNanoTime() + RETRY_TIMEOUT.toNanos(), true, handler, onResult, onFailure);
+        private <T> void sendRequest(
+                String transactionalId, Supplier<T> handler, Consumer<T> onResult, Consumer<KafkaException> onFailure) {
+            retryUntil(
+                    transactionalId,
+                    process.getNanoTime() + RETRY_TIMEOUT.toNanos(),
+                    true,
+                    handler,
+                    onResult,
+                    onFailure);
         }
 
         private <T> void retryUntil(
+                String transactionalId,
                 long deadlineNanos,
                 boolean resend,
                 Supplier<T> handler,
                 Consumer<T> onResult,
                 Consumer<KafkaException> onFailure) {
-            cluster.sendRequest(process, handler, cluster.delayByReplication(process, onResult), error -> {
+            TopicPartition partition = SimulatedBrokers.getTransactionPartition(transactionalId);
+            cluster.sendWrite(process, partition, handler, cluster.delayByReplication(process, onResult), error -> {
                 if (error instanceof RetriableException
                         && (resend || !(error instanceof DisconnectException))
                         && process.getNanoTime() < deadlineNanos) {
                     process.schedule(
-                            RETRY_BACKOFF, () -> retryUntil(deadlineNanos, resend, handler, onResult, onFailure));
+                            RETRY_BACKOFF,
+                            () -> retryUntil(transactionalId, deadlineNanos, resend, handler, onResult, onFailure));
                 } else {
                     onFailure.accept(error);
                 }

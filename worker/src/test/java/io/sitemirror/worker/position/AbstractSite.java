@@ -1,0 +1,158 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.position.session.ShardContext;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.CheckpointStatus;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.testing.SimulatedCluster;
+import io.sitemirror.worker.testing.SimulatedProcess;
+import io.sitemirror.worker.testing.StaticMembership;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** One simulated cluster, with two workers that run the production position classes. */
+abstract class AbstractSite {
+    /** One worker process. */
+    final class Worker {
+        final SimulatedProcess process = new SimulatedProcess(mesh.simulation, clockSkew);
+        final ProblemRegistry problems = new ProblemRegistry();
+        final StaticMembership membership;
+        final Transport transport;
+        final OffsetTranslator translator;
+        final PositionMirror mirror;
+
+        Worker(int index) {
+            WorkerInfo self = new WorkerInfo(new HostPort(name, index + 1), mesh.random.nextLong());
+            membership = new StaticMembership(name, self);
+            transport = mesh.network.addWorker(name, self.address(), process);
+            translator = startRecordPath(this);
+            ShardContext context = new ShardContext(
+                    process,
+                    cluster.createLogReader(process),
+                    cluster.createTransactionClient(process),
+                    coordinator.createWriter(process),
+                    process,
+                    coordinator.createWriter(process),
+                    translator,
+                    problems);
+            mirror = new PositionMirror(name, context, transport, membership, mesh.config, catalog);
+            mirror.start();
+            mirror.enableShards();
+        }
+
+        boolean isAlive() {
+            return !process.isKilled() && !process.isPaused();
+        }
+    }
+
+    final String name;
+    final SimulatedCluster cluster;
+    final SimulatedGroupCoordinator coordinator;
+    final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
+    final List<Worker> workers = new ArrayList<>();
+
+    private final AbstractMesh<?> mesh;
+    private final Duration clockSkew;
+    private final int shardCount;
+
+    AbstractSite(AbstractMesh<?> mesh, String name) {
+        this.mesh = mesh;
+        this.name = name;
+        clockSkew = Duration.ofHours(mesh.random.nextInt(3) - 1);
+        shardCount = 1 + mesh.random.nextInt(2);
+        cluster = new SimulatedCluster(mesh.simulation, mesh.random);
+        coordinator =
+                new SimulatedGroupCoordinator(cluster, new SimulatedProcess(mesh.simulation, clockSkew), shardCount);
+    }
+
+    /** Starts what a new worker runs beside its position mirror, and returns its translator. */
+    abstract OffsetTranslator startRecordPath(Worker worker);
+
+    void startWorkers() {
+        workers.addAll(List.of(new Worker(0), new Worker(1)));
+    }
+
+    /** Returns the assignment among the workers that are alive, or null if there are none. */
+    @Nullable
+    SiteAssignment createAssignment() {
+        List<WorkerInfo> alive = workers.stream()
+                .filter(Worker::isAlive)
+                .map(worker -> worker.membership.getSelf())
+                .toList();
+        if (alive.isEmpty()) {
+            return null;
+        }
+        List<WorkerInfo> owners = IntStream.range(0, shardCount)
+                .mapToObj(index -> alive.get(index % alive.size()))
+                .toList();
+        // Each origin has another writer, so that a position's owner also translates copies that it does not write.
+        List<String> origins = AbstractMesh.SITE_NAMES.stream()
+                .filter(origin -> !origin.equals(name))
+                .toList();
+        Map<String, List<WorkerInfo>> sinkOwners = origins.stream()
+                .collect(Collectors.toMap(
+                        origin -> origin, origin -> List.of(alive.get(origins.indexOf(origin) % alive.size()))));
+        return new SiteAssignment(name, 1, alive, alive.get(0), List.of(), sinkOwners, owners);
+    }
+
+    void killWorkers() {
+        workers.forEach(worker -> worker.process.kill());
+    }
+
+    /** Kills the workers and restarts the coordinators. */
+    void stopSite() {
+        killWorkers();
+        IntStream.range(0, shardCount)
+                .forEach(index -> cluster.getLog(new TopicPartition(GroupRecord.TOPIC, index))
+                        .electLeader());
+    }
+
+    /** Leaves the transactions prepared that have a marker which {@code filter} selects by transactional ID and partition. */
+    void dropMarkers(BiPredicate<String, TopicPartition> filter) {
+        cluster.getCoordinator().setMarkerDropFilter(filter);
+    }
+
+    void restoreMarkers() {
+        dropMarkers((transactionalId, partition) -> false);
+        cluster.getCoordinator().resendDroppedMarkers();
+    }
+
+    /** Resumes paused workers and replaces killed ones. */
+    void restoreWorkers() {
+        for (int index = 0; index < workers.size(); index++) {
+            if (workers.get(index).process.isKilled()) {
+                workers.set(index, new Worker(index));
+            }
+            workers.get(index).process.resume();
+        }
+    }
+
+    List<String> getProblemKinds() {
+        return workers.stream()
+                .flatMap(worker -> worker.problems.getProblems().stream())
+                .map(Problem::kind)
+                .toList();
+    }
+
+    List<CheckpointStatus> getStatus(String source) {
+        return workers.stream()
+                .flatMap(worker -> worker.mirror.getStatus().stream())
+                .filter(status -> status.source().equals(source))
+                .toList();
+    }
+}

@@ -1,0 +1,125 @@
+package io.sitemirror.worker.testing;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The brokers and the replica placement of a {@link SimulatedCluster}. One broker at a time can fail. Until the
+ * controller fences it, the partitions that it leads answer nothing, and those that it follows acknowledge no write.
+ */
+public final class SimulatedBrokers {
+    public static final String TRANSACTION_TOPIC = "__transaction_state";
+    public static final int TRANSACTION_PARTITION_COUNT = 50;
+
+    private static final int REPLICATION_FACTOR = 3;
+    private static final int NO_BROKER = -1;
+
+    private final Map<TopicPartition, List<Integer>> replicas = new HashMap<>();
+    private final List<Runnable> stalledTasks = new ArrayList<>();
+    private final SimulatedCluster cluster;
+    private int brokerCount = 1;
+    private long placementSeed;
+    private int failedBrokerId = NO_BROKER;
+    private boolean fenced;
+
+    SimulatedBrokers(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    public static TopicPartition getTransactionPartition(String transactionalId) {
+        return new TopicPartition(
+                TRANSACTION_TOPIC, Math.abs(transactionalId.hashCode() % TRANSACTION_PARTITION_COUNT));
+    }
+
+    /** Places all replicas at random on {@code count} brokers. The default is one broker. */
+    public void setBrokerCount(int count) {
+        brokerCount = count;
+        placementSeed = cluster.getRandom().nextLong();
+        replicas.clear();
+    }
+
+    /** Returns the broker IDs of {@code partition}, with the preferred leader first. */
+    public List<Integer> getReplicas(TopicPartition partition) {
+        return replicas.computeIfAbsent(
+                partition,
+                unused -> new SplittableRandom(placementSeed + partition.hashCode())
+                        .ints(0, brokerCount)
+                        .distinct()
+                        .limit(Math.min(REPLICATION_FACTOR, brokerCount))
+                        .boxed()
+                        .toList());
+    }
+
+    /** Returns the leader according to the metadata, which names a failed broker until it is fenced. */
+    public int getLeaderId(TopicPartition partition) {
+        List<Integer> brokerIds = getReplicas(partition);
+        return brokerIds.get(fenced && brokerIds.get(0) == failedBrokerId ? 1 : 0);
+    }
+
+    /** Stops a broker, which the controller fences after {@code failoverTime}. */
+    public void failBroker(int brokerId, Duration failoverTime) {
+        if (failedBrokerId != NO_BROKER || brokerCount < REPLICATION_FACTOR) {
+            throw new IllegalStateException("Cannot fail broker %d: brokerCount is %d and failedBrokerId is %d"
+                    .formatted(brokerId, brokerCount, failedBrokerId));
+        }
+        failedBrokerId = brokerId;
+        findLogsOfFailedLeader().forEach(SimulatedLog::notifyWaiters);
+        cluster.getSimulation().schedule(failoverTime, () -> {
+            fenced = true;
+            findLogsOfFailedLeader().forEach(SimulatedLog::electLeader);
+            stalledTasks.forEach(cluster.getSimulation()::execute);
+            stalledTasks.clear();
+        });
+    }
+
+    /** Restarts a fenced broker, which leads its partitions again. Does nothing during a failover. */
+    public void restoreBrokers() {
+        if (fenced) {
+            findLogsOfFailedLeader().forEach(SimulatedLog::electLeader);
+            failedBrokerId = NO_BROKER;
+            fenced = false;
+        }
+    }
+
+    public boolean isFailoverInProgress() {
+        return failedBrokerId != NO_BROKER && !fenced;
+    }
+
+    public boolean isReadStalled(TopicPartition partition) {
+        return isFailoverInProgress() && getLeaderId(partition) == failedBrokerId;
+    }
+
+    public boolean isWriteStalled(TopicPartition partition) {
+        return isFailoverInProgress() && getReplicas(partition).contains(failedBrokerId);
+    }
+
+    /** Runs {@code task} now, or after the failover of the leader of {@code partition}. */
+    public void runWhenReadable(TopicPartition partition, Runnable task) {
+        runOrStall(isReadStalled(partition), task);
+    }
+
+    /** Runs {@code task} now, or after the failover of a replica of {@code partition}. */
+    public void runWhenWritable(TopicPartition partition, Runnable task) {
+        runOrStall(isWriteStalled(partition), task);
+    }
+
+    private void runOrStall(boolean stalled, Runnable task) {
+        if (stalled) {
+            stalledTasks.add(task);
+        } else {
+            task.run();
+        }
+    }
+
+    private List<SimulatedLog> findLogsOfFailedLeader() {
+        return cluster.getPartitions().stream()
+                .filter(partition -> getReplicas(partition).get(0) == failedBrokerId)
+                .map(cluster::getLog)
+                .toList();
+    }
+}
