@@ -17,4 +17,7 @@ import java.lang.annotation.Target;
 
     /** Whether the value, or each element, must be a configured site. */
     boolean siteReference() default false;
+
+    /** Whether the value, or each element, is a pattern that must be able to match a topic name. */
+    boolean topicPattern() default false;
 }

@@ -1,6 +1,8 @@
 package io.sitemirror.worker.config;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Which origin topics are mirrored, and how. */
 public record TopicsConfig(
@@ -13,7 +15,12 @@ public record TopicsConfig(
         List<NamePattern> exclude,
 
         @Setting(description = "Settings by topic. The first matching rule applies.", defaultValue = "[]")
-        List<TopicRule> rules)
+        List<TopicRule> rules,
+
+        @Setting(
+                description = "[Configs of copies](topics.md#overrides). For each config, the first match applies.",
+                defaultValue = "[]")
+        List<CopyOverride> overrides)
         implements NameFilter {
     /** Returns the first rule that matches {@code originTopic}, a name without an origin prefix. */
     public TopicRule getRule(String originTopic) {
@@ -21,5 +28,14 @@ public record TopicsConfig(
                 .filter(rule -> rule.pattern().matches(originTopic))
                 .findFirst()
                 .orElse(TopicRule.DEFAULT);
+    }
+
+    /** Returns the overridden configs of the copy of {@code originTopic} at {@code targetSite}. */
+    public Map<String, String> getOverrides(String targetSite, String originTopic) {
+        Map<String, String> configs = new HashMap<>();
+        overrides.stream()
+                .filter(override -> override.appliesTo(targetSite, originTopic))
+                .forEach(override -> override.configs().forEach(configs::putIfAbsent));
+        return configs;
     }
 }

@@ -4,6 +4,7 @@ import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 
 import io.sitemirror.worker.config.MigrationConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.migration.TargetCluster.LogOffsets;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.admin.TopicConsumers;
 import java.time.Duration;
@@ -93,7 +94,7 @@ final class BrokerTargetCluster implements TargetCluster {
 
     @Override
     public boolean containsForeignRecords(String topic, int partitionCount) {
-        return topics.containsForeignRecords(topic, partitionCount);
+        return topics.inspectContent(topic, partitionCount).foreign();
     }
 
     private List<TopicPartition> listPartitions(String topic) {

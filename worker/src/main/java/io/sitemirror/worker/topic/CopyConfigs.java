@@ -1,13 +1,15 @@
 package io.sitemirror.worker.topic;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.kafka.common.config.TopicConfig;
 
-/** Derives a copy's topic configs from its origin's. Replication, flushing, throttling and tiering stay site-local. */
+/** Derives a copy's topic configs from its origin's. Replication, flushing and throttling stay site-local. */
 public final class CopyConfigs {
     private static final int MAX_VALUE_LENGTH = 100;
     private static final int MAX_INTERNED_COUNT = 1_000;
@@ -17,6 +19,13 @@ public final class CopyConfigs {
 
     /** Kafka 4 rejects the smaller segments that Kafka 3 allows. */
     private static final long MIN_SEGMENT_BYTES = 1 << 20;
+
+    private static final long MIN_DERIVED_SEGMENT_MS = Duration.ofMinutes(10).toMillis();
+    private static final long DEFAULT_SEGMENT_MS = Duration.ofDays(7).toMillis();
+    private static final Set<String> TIERING_NAMES = Set.of(
+            TopicConfig.REMOTE_LOG_STORAGE_ENABLE_CONFIG,
+            TopicConfig.LOCAL_LOG_RETENTION_MS_CONFIG,
+            TopicConfig.LOCAL_LOG_RETENTION_BYTES_CONFIG);
 
     /** An allowlist, because a target rejects the unknown configs of a newer or commercial origin. */
     private static final Set<String> EXPORTED_NAMES = Set.of(
@@ -45,7 +54,8 @@ public final class CopyConfigs {
     /** Returns the subset of {@code configs} that an origin exports. */
     public static Map<String, String> selectExported(Map<String, String> configs) {
         Map<String, String> exported = configs.entrySet().stream()
-                .filter(entry -> EXPORTED_NAMES.contains(entry.getKey())
+                .filter(entry -> (EXPORTED_NAMES.contains(entry.getKey())
+                                || (TIERING_NAMES.contains(entry.getKey()) && CopyRetention.isTiered(configs)))
                         && entry.getValue().length() <= MAX_VALUE_LENGTH)
                 .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
         return intern(exported);
@@ -59,26 +69,51 @@ public final class CopyConfigs {
         return INTERNED.computeIfAbsent(configs, key -> key);
     }
 
-    /** Returns the configs that a copy must have, given its effective {@code currentConfigs} if it exists. */
-    public static Map<String, String> computeExpected(
-            Map<String, String> originConfigs, Map<String, String> currentConfigs) {
+    /** Returns the configs that a copy must have. */
+    public static Map<String, String> computeExpected(CopyInputs inputs) {
+        Map<String, String> originConfigs = inputs.origin().configs();
         Map<String, String> expected = new HashMap<>(originConfigs);
+        CopyRetention retention = new CopyRetention(inputs);
+        limitSegmentAge(expected, retention.getRetentionMs());
+        expected.putAll(inputs.overrides());
+        expected.putAll(retention.toConfigs());
+        // Batches arrive in their origin's codec. A broker that recompresses them can alter or reject records.
+        expected.keySet().removeIf(name -> name.startsWith("compression."));
+        expected.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
         expected.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "CreateTime");
         expected.put(TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, Long.toString(Long.MAX_VALUE));
         expected.put(TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG, Long.toString(Long.MAX_VALUE));
         // The eighth covers recompression at a lower level. The limit never decreases, because a backlog may hold
         // records that the origin accepted under a higher one.
         long originLimit = getMaxMessageBytes(originConfigs);
-        long limit =
-                Math.max(getSize(currentConfigs, TopicConfig.MAX_MESSAGE_BYTES_CONFIG, 0), addHeadroom(originLimit));
+        long limit = Math.max(
+                getSize(inputs.currentConfigs(), TopicConfig.MAX_MESSAGE_BYTES_CONFIG, 0),
+                addHeadroom(Math.max(originLimit, inputs.requiredBatchSize())));
         expected.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Long.toString(limit));
         // A broker also rejects a batch that is larger than a segment.
-        long segmentBytes = getSize(originConfigs, TopicConfig.SEGMENT_BYTES_CONFIG, DEFAULT_SEGMENT_BYTES);
-        long maxBatchBytes = addHeadroom(Math.min(originLimit, segmentBytes));
+        long maxBatchBytes = addHeadroom(
+                Math.max(inputs.requiredBatchSize(), Math.min(originLimit, getSegmentBytes(originConfigs))));
         expected.put(
                 TopicConfig.SEGMENT_BYTES_CONFIG,
-                Long.toString(Math.max(MIN_SEGMENT_BYTES, Math.max(segmentBytes, maxBatchBytes))));
+                Long.toString(Math.max(MIN_SEGMENT_BYTES, Math.max(getSegmentBytes(expected), maxBatchBytes))));
+        expected.keySet()
+                .removeIf(name -> inputs.rejectedNames().contains(name)
+                        && !inputs.overrides().containsKey(name));
         return expected;
+    }
+
+    /** A fence's marker has the broker's time, and so restarts the retention time of its whole segment. */
+    private static void limitSegmentAge(Map<String, String> configs, long retentionMs) {
+        long maxSegmentMs = Math.max(retentionMs / 4, MIN_DERIVED_SEGMENT_MS);
+        if (maxSegmentMs < getNumber(configs, TopicConfig.SEGMENT_MS_CONFIG, DEFAULT_SEGMENT_MS)) {
+            long jitterMs = getNumber(configs, TopicConfig.SEGMENT_JITTER_MS_CONFIG, 0);
+            configs.put(TopicConfig.SEGMENT_MS_CONFIG, Long.toString(maxSegmentMs));
+            configs.put(TopicConfig.SEGMENT_JITTER_MS_CONFIG, Long.toString(Math.min(jitterMs, maxSegmentMs / 2)));
+        }
+    }
+
+    static long getSegmentBytes(Map<String, String> configs) {
+        return getSize(configs, TopicConfig.SEGMENT_BYTES_CONFIG, DEFAULT_SEGMENT_BYTES);
     }
 
     public static int getMaxMessageBytes(Map<String, String> configs) {
@@ -90,11 +125,12 @@ public final class CopyConfigs {
     }
 
     private static long getSize(Map<String, String> configs, String name, long defaultSize) {
+        long size = getNumber(configs, name, defaultSize);
+        return size > Integer.MAX_VALUE ? defaultSize : Math.max(0, size);
+    }
+
+    static long getNumber(Map<String, String> configs, String name, long defaultValue) {
         String value = configs.get(name);
-        try {
-            return value == null ? defaultSize : Math.max(0, Integer.parseInt(value.strip()));
-        } catch (NumberFormatException e) {
-            return defaultSize;
-        }
+        return value == null ? defaultValue : NumberUtils.toLong(value.strip(), defaultValue);
     }
 }

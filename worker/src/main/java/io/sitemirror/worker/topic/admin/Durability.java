@@ -1,20 +1,22 @@
 package io.sitemirror.worker.topic.admin;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.TopicConfig;
 
 /** The replication settings of the topics that workers create. */
-record Durability(short replicationFactor) {
+public record Durability(short replicationFactor) {
     private static final int DEFAULT_FACTOR = 3;
 
     /**
      * Resolves {@code replication.factor}, where 0 selects 3 or the broker count if lower. A broker that is down is
      * missing from the cluster metadata, so the replicas of {@code __consumer_offsets} count as brokers too.
      */
-    static Durability resolve(Admin admin, int configuredFactor) {
+    public static Durability resolve(Admin admin, int configuredFactor) {
         if (configuredFactor > 0) {
             return new Durability((short) configuredFactor);
         }
@@ -26,11 +28,15 @@ record Durability(short replicationFactor) {
         return new Durability((short) Math.min(DEFAULT_FACTOR, brokerIds.size()));
     }
 
-    Map<String, String> getTopicConfigs() {
-        return Map.of(
-                TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
-                replicationFactor >= DEFAULT_FACTOR ? "2" : "1",
-                TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
-                "false");
+    public int getMinInSyncReplicas() {
+        return replicationFactor >= DEFAULT_FACTOR ? 2 : 1;
+    }
+
+    /** Returns the definition of a topic with these settings, which {@code configs} can override. */
+    public NewTopic defineTopic(String name, int partitionCount, Map<String, String> configs) {
+        Map<String, String> allConfigs = new HashMap<>(configs);
+        allConfigs.putIfAbsent(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, Integer.toString(getMinInSyncReplicas()));
+        allConfigs.putIfAbsent(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+        return new NewTopic(name, partitionCount, replicationFactor).configs(allConfigs);
     }
 }

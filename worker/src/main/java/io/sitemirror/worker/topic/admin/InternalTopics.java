@@ -1,39 +1,50 @@
 package io.sitemirror.worker.topic.admin;
 
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.TopicNames;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Creates the topics that hold the workers' durable state. Thread-safe. */
 public final class InternalTopics implements AutoCloseable {
     private static final String PROBLEM_KIND = "internal_topic_unavailable";
-    private static final long INITIAL_BACKOFF_MS = 20;
-    private static final long MAX_BACKOFF_MS = 1_000;
-    private static final Map<String, String> DEFAULT_CONFIGS = Map.of(
+    private static final Duration INITIAL_BACKOFF = Duration.ofMillis(20);
+    private static final Duration MAX_BACKOFF = Duration.ofSeconds(1);
+
+    /** Every config whose broker default could break an internal topic. */
+    public static final Map<String, String> DEFAULT_CONFIGS = Map.of(
             TopicConfig.CLEANUP_POLICY_CONFIG,
             TopicConfig.CLEANUP_POLICY_COMPACT,
             // The active segment is never compacted, so its size bounds the obsolete records that a reader replays.
             TopicConfig.SEGMENT_BYTES_CONFIG,
             Integer.toString(16 << 20),
+            // A follower stops replicating a partition whose time index overflows.
+            TopicConfig.SEGMENT_INDEX_BYTES_CONFIG,
+            Integer.toString(10 << 20),
+            // A reader that is slower than this misses tombstones.
+            TopicConfig.DELETE_RETENTION_MS_CONFIG,
+            Long.toString(Duration.ofDays(1).toMillis()),
+            TopicConfig.MIN_CLEANABLE_DIRTY_RATIO_CONFIG,
+            "0.5",
             TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
             "0",
             TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
@@ -99,7 +110,8 @@ public final class InternalTopics implements AutoCloseable {
             CompletableFuture<TopicDescription> result)
             throws InterruptedException {
         boolean missing = false;
-        for (long backoffMs = INITIAL_BACKOFF_MS; !closed; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
+        Backoff backoff = new Backoff(INITIAL_BACKOFF, MAX_BACKOFF);
+        while (!closed) {
             try {
                 if (missing) {
                     createTopic(name, partitionCount, extraConfigs);
@@ -114,15 +126,10 @@ public final class InternalTopics implements AutoCloseable {
             } catch (KafkaException e) {
                 missing = e instanceof UnknownTopicOrPartitionException;
                 if (!missing && !closed && !(e instanceof TopicExistsException)) {
-                    problems.report(
-                            PROBLEM_KIND,
-                            name,
-                            "Cannot create, describe or configure the topic: " + e,
-                            "Start at least replication.factor brokers, and grant Create and Describe on the topic"
-                                    + " prefix " + TopicNames.INTERNAL_PREFIX + " and Describe on __consumer_offsets.");
+                    reportFailure(name, e);
                 }
             }
-            Thread.sleep(backoffMs);
+            Thread.sleep(backoff.nextDelay().toMillis());
         }
     }
 
@@ -151,21 +158,51 @@ public final class InternalTopics implements AutoCloseable {
             TopicAdmin.getResult(admin.createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)))
                     .all());
         }
-        List<AlterConfigOp> changes = configs.entrySet().stream()
-                .map(entry ->
-                        new AlterConfigOp(new ConfigEntry(entry.getKey(), entry.getValue()), AlterConfigOp.OpType.SET))
-                .toList();
-        TopicAdmin.getResult(
-                admin.incrementalAlterConfigs(Map.of(resource, changes)).all());
+        TopicAdmin.getResult(admin.incrementalAlterConfigs(Map.of(resource, TopicAdmin.toOperations(configs)))
+                .all());
     }
 
     private void createTopic(String name, int partitionCount, Map<String, String> extraConfigs) {
         Durability durability =
                 Durability.resolve(admin, config.get().replication().factor());
         Map<String, String> configs = new HashMap<>(DEFAULT_CONFIGS);
-        configs.putAll(durability.getTopicConfigs());
         configs.putAll(extraConfigs);
-        NewTopic topic = new NewTopic(name, partitionCount, durability.replicationFactor()).configs(configs);
-        TopicAdmin.getResult(admin.createTopics(List.of(topic)).all());
+        Runnable creation = () ->
+                TopicAdmin.getResult(admin.createTopics(List.of(durability.defineTopic(name, partitionCount, configs)))
+                        .all());
+        try {
+            creation.run();
+        } catch (KafkaException e) {
+            if (!ConfigRejection.isRejection(e)) {
+                throw e;
+            }
+            ConfigRejection rejection = ConfigRejection.findCause(
+                    configs,
+                    Set.of(),
+                    trial -> TopicAdmin.validateTopic(admin, durability.defineTopic(name, partitionCount, trial)));
+            if (rejection.optionalNames().isEmpty()) {
+                throw new InvalidConfigurationException(rejection.describeFix(configs), e);
+            }
+            configs.keySet().removeAll(rejection.optionalNames());
+            creation.run();
+        }
+    }
+
+    private void reportFailure(String name, KafkaException failure) {
+        if (failure instanceof InvalidConfigurationException && failure.getCause() != null) {
+            problems.report(
+                    PROBLEM_KIND,
+                    name,
+                    "The brokers reject the topic: " + failure.getCause(),
+                    String.valueOf(failure.getMessage()));
+            return;
+        }
+        problems.report(
+                PROBLEM_KIND,
+                name,
+                "Cannot create, describe or configure the topic: " + failure,
+                failure instanceof AuthorizationException
+                        ? "Grant the ACLs that 'sitemirror check --site' names."
+                        : "Start at least replication.factor brokers, and run 'sitemirror check --site'.");
     }
 }

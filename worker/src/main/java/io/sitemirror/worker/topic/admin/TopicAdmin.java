@@ -2,10 +2,10 @@ package io.sitemirror.worker.topic.admin;
 
 import io.sitemirror.worker.coordination.GroupMembership;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.topic.CopyConfigs;
-import io.sitemirror.worker.topic.OriginTopic;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -20,22 +20,27 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigsOptions;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeLogDirsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
@@ -46,12 +51,15 @@ public final class TopicAdmin {
     private static final int MAX_TOPICS_PER_REQUEST = 300;
     private static final int DESCRIBE_TIMEOUT_MS = 5_000;
 
+    /** A smaller log may consist of markers, and is far below any size limit of a copy. */
+    private static final int MIN_MEASURED_LOG_BYTES = 256 << 10;
+
     private final Admin admin;
-    private final TopicConsumers consumers;
+    private final KafkaClients clients;
 
     public TopicAdmin(Admin admin, KafkaClients clients) {
         this.admin = admin;
-        consumers = new TopicConsumers(clients);
+        this.clients = clients;
     }
 
     /** Waits for {@code future} and rethrows its failure as a {@link KafkaException}. */
@@ -73,6 +81,9 @@ public final class TopicAdmin {
             // Only if needed, because this call keeps waiting for a frozen coordinator after its replacement.
             getResult(admin.listConsumerGroupOffsets(GroupMembership.GROUP_ID).all());
             return getResult(describeTopic(admin, GroupRecord.TOPIC));
+        } catch (TopicAuthorizationException e) {
+            throw new TopicAuthorizationException(
+                    "The workers lack Describe on topic " + GroupRecord.TOPIC, Set.of(GroupRecord.TOPIC));
         }
     }
 
@@ -116,16 +127,26 @@ public final class TopicAdmin {
             Map<String, Map<String, String>> configs, BiConsumer<String, KafkaException> onFailure) {
         return sendInBatches(configs.keySet(), onFailure, batch -> {
                     Map<ConfigResource, Collection<AlterConfigOp>> operations = new HashMap<>();
-                    batch.forEach(name -> operations.put(
-                            toResource(name),
-                            configs.getOrDefault(name, Map.of()).entrySet().stream()
-                                    .map(entry -> new AlterConfigOp(
-                                            new ConfigEntry(entry.getKey(), entry.getValue()),
-                                            AlterConfigOp.OpType.SET))
-                                    .toList()));
+                    batch.forEach(name ->
+                            operations.put(toResource(name), toOperations(configs.getOrDefault(name, Map.of()))));
                     return toTopicKeys(admin.incrementalAlterConfigs(operations).values(), unused -> true);
                 })
                 .keySet();
+    }
+
+    /** Throws unless the cluster would set {@code configs} on the topic. */
+    public void validateAlteration(String name, Map<String, String> configs) {
+        getResult(admin.incrementalAlterConfigs(
+                        Map.of(toResource(name), toOperations(configs)),
+                        new AlterConfigsOptions().validateOnly(true).timeoutMs(DESCRIBE_TIMEOUT_MS))
+                .all());
+    }
+
+    static List<AlterConfigOp> toOperations(Map<String, String> configs) {
+        return configs.entrySet().stream()
+                .map(entry ->
+                        new AlterConfigOp(new ConfigEntry(entry.getKey(), entry.getValue()), AlterConfigOp.OpType.SET))
+                .toList();
     }
 
     /** Returns the topics whose partition count was increased. */
@@ -143,22 +164,30 @@ public final class TopicAdmin {
                 .keySet();
     }
 
-    /** Creates a copy of each of {@code origins}, keyed by the copy's name, and returns the topic IDs. */
-    public Map<String, Uuid> createCopies(
-            Map<String, OriginTopic> origins, int configuredFactor, BiConsumer<String, KafkaException> onFailure) {
-        Durability durability = Durability.resolve(admin, configuredFactor);
-        return sendInBatches(origins.keySet(), onFailure, batch -> {
-            List<NewTopic> topics = new ArrayList<>();
-            for (String name : batch) {
-                OriginTopic origin = Objects.requireNonNull(origins.get(name));
-                Map<String, String> configs = new HashMap<>(durability.getTopicConfigs());
-                configs.putAll(CopyConfigs.computeExpected(origin.configs(), Map.of()));
-                topics.add(
-                        new NewTopic(name, origin.partitionCount(), durability.replicationFactor()).configs(configs));
-            }
-            CreateTopicsResult result = admin.createTopics(topics);
+    public Durability resolveDurability(int configuredFactor) {
+        return Durability.resolve(admin, configuredFactor);
+    }
+
+    /** Creates {@code topics}, which is keyed by name, and returns the topic IDs. */
+    public Map<String, Uuid> createTopics(Map<String, NewTopic> topics, BiConsumer<String, KafkaException> onFailure) {
+        return sendInBatches(topics.keySet(), onFailure, batch -> {
+            CreateTopicsResult result =
+                    admin.createTopics(batch.stream().map(topics::get).toList());
             return batch.stream().collect(Collectors.toMap(name -> name, result::topicId));
         });
+    }
+
+    /** Throws unless the cluster would create {@code topic}. */
+    public void validateTopic(NewTopic topic) {
+        validateTopic(admin, topic);
+    }
+
+    /** Throws unless the cluster would create {@code topic}. The result has the configs that it would get. */
+    public static CreateTopicsResult validateTopic(Admin admin, NewTopic topic) {
+        CreateTopicsResult result = admin.createTopics(
+                List.of(topic), new CreateTopicsOptions().validateOnly(true).timeoutMs(DESCRIBE_TIMEOUT_MS));
+        getResult(result.all());
+        return result;
     }
 
     /** Validates the creation of each topic. Unlike a description, this is answered by the controller. */
@@ -174,20 +203,55 @@ public final class TopicAdmin {
                         .values());
     }
 
-    /** Returns whether the first record of any partition lacks the origin header. The sink checks the last ones. */
-    public boolean containsForeignRecords(String name, int partitionCount) {
+    /** Reads the first and the last records of each partition. */
+    public TopicContent inspectContent(String name, int partitionCount) {
         List<TopicPartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> new TopicPartition(name, index))
                 .toList();
-        Map<TopicPartition, Long> endOffsets = new HashMap<>();
+        if (listOffsets(partitions, OffsetSpec.latest()).values().stream().allMatch(offset -> offset == 0)) {
+            return new TopicContent(false, Set.of());
+        }
+        try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_UNCOMMITTED)) {
+            return TopicContent.readContent(reader, partitions);
+        }
+    }
+
+    /** Returns each topic's lowest mean of stored bytes per offset among its partitions. Small topics are absent. */
+    public Map<String, Long> measureRecordSizes(Set<String> names) {
+        List<Integer> brokerIds = getResult(admin.describeCluster().nodes()).stream()
+                .map(Node::id)
+                .toList();
+        Map<TopicPartition, Long> logSizes = new HashMap<>();
+        getResult(admin.describeLogDirs(brokerIds, new DescribeLogDirsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
+                        .allDescriptions())
+                .values()
+                .stream()
+                .flatMap(directories -> directories.values().stream())
+                .flatMap(directory -> directory.replicaInfos().entrySet().stream())
+                .filter(replica -> names.contains(replica.getKey().topic()))
+                .forEach(replica ->
+                        logSizes.merge(replica.getKey(), replica.getValue().size(), Math::max));
+        logSizes.values().removeIf(size -> size < MIN_MEASURED_LOG_BYTES);
+        Map<TopicPartition, Long> startOffsets = listOffsets(logSizes.keySet(), OffsetSpec.earliest());
+        Map<String, Long> recordSizes = new HashMap<>();
+        listOffsets(logSizes.keySet(), OffsetSpec.latest()).forEach((partition, endOffset) -> {
+            long offsetCount = endOffset - startOffsets.getOrDefault(partition, 0L);
+            if (offsetCount > 0) {
+                recordSizes.merge(partition.topic(), logSizes.getOrDefault(partition, 0L) / offsetCount, Math::min);
+            }
+        });
+        return recordSizes;
+    }
+
+    private Map<TopicPartition, Long> listOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
+        Map<TopicPartition, Long> offsets = new HashMap<>();
         getResult(admin.listOffsets(
                                 partitions.stream()
-                                        .collect(Collectors.toMap(
-                                                partition -> partition, partition -> OffsetSpec.latest())),
+                                        .collect(Collectors.toMap(partition -> partition, partition -> spec)),
                                 new ListOffsetsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
                         .all())
-                .forEach((partition, end) -> endOffsets.put(partition, end.offset()));
-        return consumers.startsWithForeignRecord(endOffsets);
+                .forEach((partition, result) -> offsets.put(partition, result.offset()));
+        return offsets;
     }
 
     private static <T> Map<String, T> sendInBatches(

@@ -10,10 +10,12 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCodec;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Adoption;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ClusterBinding;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.CompactionSuspension;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ListingComplete;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.RequiredBatchSize;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Site;
 import java.io.IOException;
 import java.util.HashMap;
@@ -55,6 +57,10 @@ final class CatalogCodec {
             message.getImportedAclBuilder()
                     .setOriginSite(acl.originSite())
                     .setRule(TopicCodec.encodeAcl(acl.binding()));
+        } else if (entry instanceof RequiredBatchSize size) {
+            message.getRequiredBatchSizeBuilder().setName(size.name()).setSizeInBytes(size.sizeInBytes());
+        } else if (entry instanceof CompactionSuspension suspension) {
+            message.getCompactionSuspensionBuilder().setName(suspension.name()).setNonce(suspension.nonce());
         } else {
             message.setListingComplete(true);
         }
@@ -98,6 +104,14 @@ final class CatalogCodec {
                 new ImportedAcl(
                         message.getImportedAcl().getOriginSite(),
                         TopicCodec.decodeAcl(message.getImportedAcl().getRule()));
+            case REQUIRED_BATCH_SIZE ->
+                new RequiredBatchSize(
+                        message.getRequiredBatchSize().getName(),
+                        message.getRequiredBatchSize().getSizeInBytes());
+            case COMPACTION_SUSPENSION ->
+                new CompactionSuspension(
+                        message.getCompactionSuspension().getName(),
+                        message.getCompactionSuspension().getNonce());
             case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
         };
     }

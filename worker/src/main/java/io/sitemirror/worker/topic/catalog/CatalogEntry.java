@@ -12,8 +12,10 @@ import org.apache.kafka.common.acl.AclBinding;
 
 /** One record of the catalog topic. A later entry replaces an earlier one with the same key. */
 public sealed interface CatalogEntry {
-    /** The format version, with which every key starts. */
+    /** Every key starts with the format version that introduced its entry. Workers ignore later versions. */
     String KEY_PREFIX = "v1/";
+
+    String VERSION_2_KEY_PREFIX = "v2/";
 
     String getKey();
 
@@ -108,6 +110,30 @@ public sealed interface CatalogEntry {
             return KEY_PREFIX + "acl/"
                     + Base64.getEncoder()
                             .encodeToString(TopicCodec.encodeAcl(binding).toByteArray());
+        }
+    }
+
+    /** The largest batch that a copy has rejected. */
+    record RequiredBatchSize(String name, int sizeInBytes) implements CatalogEntry {
+        static String toKey(String name) {
+            return VERSION_2_KEY_PREFIX + "batch-size/" + name;
+        }
+
+        @Override
+        public String getKey() {
+            return toKey(name);
+        }
+    }
+
+    /** Exists until a copy's compaction has resumed. Another {@code nonce} extends the suspension. */
+    record CompactionSuspension(String name, long nonce) implements CatalogEntry {
+        static String toKey(String name) {
+            return VERSION_2_KEY_PREFIX + "suspension/" + name;
+        }
+
+        @Override
+        public String getKey() {
+            return toKey(name);
         }
     }
 }

@@ -6,9 +6,11 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Adoption;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.CompactionSuspension;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ListingComplete;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.RequiredBatchSize;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +46,16 @@ public record CatalogState(Map<String, CatalogEntry> entries) {
                         && adoption.topicId().equals(topicId)
                 ? adoption
                 : null;
+    }
+
+    /** Returns 0 if the copy has rejected no batch. */
+    public int getRequiredBatchSize(String name) {
+        return entries.get(RequiredBatchSize.toKey(name)) instanceof RequiredBatchSize size ? size.sizeInBytes() : 0;
+    }
+
+    @Nullable
+    public CompactionSuspension findSuspension(String name) {
+        return (CompactionSuspension) entries.get(CompactionSuspension.toKey(name));
     }
 
     boolean contains(CatalogEntry entry) {

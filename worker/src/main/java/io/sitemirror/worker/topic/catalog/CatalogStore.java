@@ -7,6 +7,7 @@ import io.sitemirror.worker.coordination.SiteRegistry;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.CopyRequirements;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
 import io.sitemirror.worker.topic.admin.BackgroundThread;
@@ -14,6 +15,8 @@ import io.sitemirror.worker.topic.admin.InternalTopics;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.admin.TopicConsumers;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ClusterBinding;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.CompactionSuspension;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.RequiredBatchSize;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Site;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -48,11 +51,14 @@ import org.slf4j.LoggerFactory;
  * Follows {@code __sitemirror.catalog} on a thread of its own, and publishes the site's identity and topic catalog.
  * Only the leader lists topics; every worker learns the result from this topic. Thread-safe.
  */
-public final class CatalogStore implements SiteRegistry, AutoCloseable {
+public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogStore.class);
     private static final String PROBLEM_KIND = "catalog_unavailable";
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
     private static final Duration READ_BACK_TIMEOUT = Duration.ofSeconds(15);
+
+    /** The requests of one interval are equal, so they add only one record. */
+    private static final long SUSPENSION_RENEWAL_INTERVAL_MS = 10_000;
 
     /** A reservation must survive a power loss that the copy's creation survives. */
     private static final Map<String, String> TOPIC_CONFIGS = Map.of(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1");
@@ -128,6 +134,19 @@ public final class CatalogStore implements SiteRegistry, AutoCloseable {
     }
 
     @Override
+    public void requireBatchSize(String copyName, int sizeInBytes) {
+        if (sizeInBytes > state.getRequiredBatchSize(copyName)) {
+            pendingEntries.add(new RequiredBatchSize(copyName, sizeInBytes));
+        }
+    }
+
+    @Override
+    public void requireKeylessRecords(String copyName) {
+        pendingEntries.add(
+                new CompactionSuspension(copyName, System.currentTimeMillis() / SUSPENSION_RENEWAL_INTERVAL_MS));
+    }
+
+    @Override
     public void close() {
         thread.close();
     }
@@ -193,7 +212,7 @@ public final class CatalogStore implements SiteRegistry, AutoCloseable {
         String key = record.key() == null ? "" : new String(record.key(), StandardCharsets.UTF_8);
         if (record.value() == null) {
             entries.remove(key);
-        } else if (key.startsWith(CatalogEntry.KEY_PREFIX)) {
+        } else if (key.startsWith(CatalogEntry.KEY_PREFIX) || key.startsWith(CatalogEntry.VERSION_2_KEY_PREFIX)) {
             try {
                 CatalogEntry entry = CatalogCodec.decodeEntry(record.value());
                 entries.put(entry.getKey(), entry);

@@ -17,7 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
 
 /** Stores the decisions of a {@link CopyAdopter}. An adoption is durable before its copy becomes writable. */
 record AdoptionStep(ReconcilerContext context, CopyAdopter adopter) {
@@ -54,7 +55,9 @@ record AdoptionStep(ReconcilerContext context, CopyAdopter adopter) {
     private Map<String, Decision> inspectCandidates(String site, List<Candidate> candidates) {
         try {
             return adopter.inspectCandidates(site, candidates);
-        } catch (ApiException e) {
+        } catch (InterruptException e) {
+            throw e;
+        } catch (KafkaException e) {
             Decision deferred = new Deferred(
                     "The copies from site " + site + " cannot be inspected: " + e,
                     "Check the brokers and the workers' permissions; the operation is retried.");

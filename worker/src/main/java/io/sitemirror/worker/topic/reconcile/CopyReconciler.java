@@ -2,10 +2,10 @@ package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorConfig;
-import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicNames;
+import io.sitemirror.worker.topic.admin.TopicContent;
 import io.sitemirror.worker.topic.catalog.CatalogEntry;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
@@ -20,9 +20,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,13 +49,13 @@ final class CopyReconciler {
 
     private final Map<Uuid, Long> refusalNanos = new HashMap<>();
     private final ReconcilerContext context;
-    private final TopicConfigCache configCache;
+    private final CopyConfigurator configurator;
     private final AdoptionStep adoption;
 
     CopyReconciler(ReconcilerContext context, CopyAdopter adopter) {
         this.context = context;
         adoption = new AdoptionStep(context, adopter);
-        configCache = new TopicConfigCache(context);
+        configurator = new CopyConfigurator(context);
     }
 
     /** Runs one cycle. The stored origin topics stand in for a site that is absent from {@code exports}. */
@@ -67,18 +67,23 @@ final class CopyReconciler {
         refusalNanos.values().removeIf(nanos -> System.nanoTime() - nanos > REINSPECTION_INTERVAL_NANOS);
         List<CatalogEntry> entries = new ArrayList<>();
         Map<String, OriginTopic> missingCopies = new TreeMap<>();
-        Map<String, OriginTopic> existingCopies = new HashMap<>();
+        Map<String, ExistingCopy> existingCopies = new HashMap<>();
         expectedCopies.forEach((name, expected) -> {
             Local local = state.getLocal(name);
             RemoteTopic stored = findWritableCopy(state, name);
+            ExistingCopy adopted =
+                    stored == null && local != null && expected.exported() && !deferredNames.contains(name)
+                            ? inspectTopic(local, expected.origin())
+                            : null;
             if (stored == null && deferredNames.contains(name)) {
                 entries.add(Copy.createReservation(expected.origin(), true));
             } else if (stored != null && !expected.exported()) {
                 entries.add(Copy.create(
                         expected.origin(), stored.topicId(), stored.partitionCount(), stored.maxMessageBytes(), false));
-            } else if (stored != null
-                    || (expected.exported() && local != null && isAdoptable(local, expected.origin()))) {
-                existingCopies.put(name, expected.origin());
+            } else if (stored != null) {
+                existingCopies.put(name, new ExistingCopy(stored.topicId(), expected.origin(), stored.origin(), false));
+            } else if (adopted != null) {
+                existingCopies.put(name, adopted);
             } else if (local == null || state.getCopy(name) != null) {
                 entries.add(Copy.createReservation(expected.origin(), expected.exported()));
                 if (local == null && expected.exported()) {
@@ -138,21 +143,26 @@ final class CopyReconciler {
         return local != null && copy != null && copy.topic().topicId().equals(local.topicId()) ? copy.topic() : null;
     }
 
-    private boolean isAdoptable(Local local, OriginTopic origin) {
+    /** Returns null, and reports a problem, unless {@code local} can become the copy of {@code origin}. */
+    private @Nullable ExistingCopy inspectTopic(Local local, OriginTopic origin) {
         // A worker with an older catalog may still serve a topic that was exported, so it must not receive copies.
         boolean wasExported = !local.configs().isEmpty();
         if (!wasExported && context.store().getState().findAdoption(local.name(), local.topicId()) != null) {
-            return true;
+            return new ExistingCopy(local.topicId(), origin, null, false);
         }
         if (!wasExported && !refusalNanos.containsKey(local.topicId())) {
             try {
-                if (!context.admin().containsForeignRecords(local.name(), local.partitionCount())) {
-                    return true;
+                TopicContent content = context.admin().inspectContent(local.name(), local.partitionCount());
+                if (content.isEmpty()
+                        || (!content.foreign() && content.originTopicIds().contains(origin.topicId()))) {
+                    return new ExistingCopy(local.topicId(), origin, null, content.isEmpty());
                 }
                 refusalNanos.put(local.topicId(), System.nanoTime());
-            } catch (ApiException e) {
+            } catch (InterruptException e) {
+                throw e;
+            } catch (KafkaException e) {
                 context.problems().createFailureHandler("Read").accept(local.name(), e);
-                return false;
+                return null;
             }
         }
         context.problems()
@@ -163,20 +173,18 @@ final class CopyReconciler {
                                 + ", because the topic with the copy's name "
                                 + (wasExported
                                         ? "was mirrored as an origin topic."
-                                        : "holds records that SiteMirror did not write."),
+                                        : "holds records that were not copied from that topic."),
                         "Stop its producers, move its records elsewhere and delete it. If MirrorMaker 2 wrote it, set migration.adopt-topics.");
-        return false;
+        return null;
     }
 
     /** Adds partitions and alters configs where necessary, and returns the resulting entries. */
-    private List<CatalogEntry> updateCopies(CatalogState state, Map<String, OriginTopic> origins) {
+    private List<CatalogEntry> updateCopies(CatalogState state, Map<String, ExistingCopy> copies) {
         Function<String, Local> getLocal = name -> Objects.requireNonNull(state.getLocal(name));
-        configCache.refreshConfigs(origins.keySet().stream()
-                .collect(Collectors.toMap(
-                        name -> name, name -> getLocal.apply(name).topicId())));
-        Map<String, Integer> messageLimits = updateConfigs(origins);
+        Map<String, Integer> messageLimits = configurator.updateConfigs(copies);
         Map<String, Integer> partitionCounts = new HashMap<>();
-        origins.forEach((name, origin) -> {
+        copies.forEach((name, copy) -> {
+            OriginTopic origin = copy.origin();
             if (getLocal.apply(name).partitionCount() < origin.partitionCount()) {
                 partitionCounts.put(name, origin.partitionCount());
             }
@@ -184,7 +192,8 @@ final class CopyReconciler {
         Set<String> extendedNames = context.admin()
                 .createPartitions(partitionCounts, context.problems().createFailureHandler("Alter"));
         List<CatalogEntry> entries = new ArrayList<>();
-        origins.forEach((name, origin) -> {
+        copies.forEach((name, copy) -> {
+            OriginTopic origin = copy.origin();
             Local local = getLocal.apply(name);
             if (extendedNames.contains(name)) {
                 local = new Local(name, local.topicId(), origin.partitionCount(), local.configs());
@@ -202,27 +211,6 @@ final class CopyReconciler {
             }
         });
         return entries;
-    }
-
-    /** Returns {@code max.message.bytes} of each copy that has the expected configs afterwards. */
-    private Map<String, Integer> updateConfigs(Map<String, OriginTopic> origins) {
-        Map<String, Integer> messageLimits = new HashMap<>();
-        Map<String, Map<String, String>> changes = new HashMap<>();
-        origins.forEach((name, origin) -> {
-            Map<String, String> current = configCache.getConfigs(name);
-            if (!current.isEmpty()) {
-                Map<String, String> expected = CopyConfigs.computeExpected(origin.configs(), current);
-                messageLimits.put(name, CopyConfigs.getMaxMessageBytes(expected));
-                if (!current.entrySet().containsAll(expected.entrySet())) {
-                    changes.put(name, expected);
-                }
-            }
-        });
-        Set<String> alteredNames =
-                context.admin().alterConfigs(changes, context.problems().createFailureHandler("AlterConfigs"));
-        alteredNames.forEach(configCache::invalidateConfigs);
-        messageLimits.keySet().removeIf(name -> changes.containsKey(name) && !alteredNames.contains(name));
-        return messageLimits;
     }
 
     private void createInBatches(Map<String, OriginTopic> origins) {
@@ -246,19 +234,12 @@ final class CopyReconciler {
             return;
         }
         List<CatalogEntry> entries = new ArrayList<>();
-        context.admin()
-                .createCopies(
-                        origins,
-                        context.config().get().replication().factor(),
-                        context.problems().createFailureHandler("Create"))
-                .forEach((name, topicId) -> {
-                    OriginTopic origin = Objects.requireNonNull(origins.get(name));
-                    LOG.info("Created topic {} with {} partitions", name, origin.partitionCount());
-                    int maxMessageBytes =
-                            CopyConfigs.getMaxMessageBytes(CopyConfigs.computeExpected(origin.configs(), Map.of()));
-                    entries.add(new Local(name, topicId, origin.partitionCount(), Map.of()));
-                    entries.add(Copy.create(origin, topicId, origin.partitionCount(), maxMessageBytes, true));
-                });
+        configurator.createCopies(origins).forEach((name, copy) -> {
+            OriginTopic origin = Objects.requireNonNull(origins.get(name));
+            LOG.info("Created topic {} with {} partitions", name, origin.partitionCount());
+            entries.add(new Local(name, copy.topicId(), origin.partitionCount(), Map.of()));
+            entries.add(Copy.create(origin, copy.topicId(), origin.partitionCount(), copy.maxMessageBytes(), true));
+        });
         context.store().updateEntries(entries, List.of());
     }
 }

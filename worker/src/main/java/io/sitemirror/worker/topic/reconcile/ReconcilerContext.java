@@ -4,6 +4,7 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
+import java.util.function.LongSupplier;
 
 /** What the steps of a reconciliation cycle share. */
 record ReconcilerContext(
@@ -11,4 +12,5 @@ record ReconcilerContext(
         ObservableValue<MirrorConfig> config,
         TopicAdmin admin,
         CatalogStore store,
-        CycleProblems problems) {}
+        CycleProblems problems,
+        LongSupplier nanoClock) {}

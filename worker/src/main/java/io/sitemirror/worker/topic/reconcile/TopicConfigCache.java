@@ -1,6 +1,7 @@
 package io.sitemirror.worker.topic.reconcile;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ final class TopicConfigCache {
     /** Makes the cache cover exactly {@code topicIds}, which is keyed by topic name. */
     void refreshConfigs(Map<String, Uuid> topicIds) {
         cache.entrySet().removeIf(entry -> !entry.getValue().topicId().equals(topicIds.get(entry.getKey())));
-        long nowNanos = System.nanoTime();
+        long nowNanos = context.nanoClock().getAsLong();
         List<String> names = Stream.concat(
                         topicIds.keySet().stream().filter(name -> !cache.containsKey(name)),
                         cache.entrySet().stream()
@@ -48,7 +49,16 @@ final class TopicConfigCache {
         return cached == null ? Map.of() : cached.configs();
     }
 
-    void invalidateConfigs(String name) {
-        cache.remove(name);
+    /** Records a successful alteration, which an immediate description by a lagging broker would not show. */
+    void applyChanges(String name, Map<String, String> changes) {
+        CachedConfigs cached = cache.remove(name);
+        if (cached != null) {
+            Map<String, String> configs = new HashMap<>(cached.configs());
+            configs.putAll(changes);
+            cache.put(
+                    name,
+                    new CachedConfigs(
+                            cached.topicId(), configs, context.nanoClock().getAsLong()));
+        }
     }
 }

@@ -87,7 +87,12 @@ public final class TopicManager implements AutoCloseable {
             CopyAdopter adopter,
             ProblemRegistry problems) {
         ReconcilerContext context = new ReconcilerContext(
-                site, config, new TopicAdmin(admin, clients), store, new CycleProblems(site, problems));
+                site,
+                config,
+                new TopicAdmin(admin, clients),
+                store,
+                new CycleProblems(site, problems),
+                System::nanoTime);
         TopicManager manager =
                 new TopicManager(context, clients.startEventLoop("topics"), admin, transport, membership, adopter);
         manager.observers.add(store.getCatalog().subscribe(manager.eventLoop, catalog -> manager.publishExports()));

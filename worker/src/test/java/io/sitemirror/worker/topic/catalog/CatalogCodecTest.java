@@ -29,6 +29,8 @@ class CatalogCodecTest {
                 new CatalogEntry.Site("nonce", "north", 32),
                 new CatalogEntry.ClusterBinding("east", "cluster"),
                 new CatalogEntry.ListingComplete(),
+                new CatalogEntry.RequiredBatchSize("north.orders", 5),
+                new CatalogEntry.CompactionSuspension("north.orders", 7),
                 new CatalogEntry.Adoption(
                         "north.orders",
                         new Uuid(3, 4),
@@ -41,7 +43,7 @@ class CatalogCodecTest {
             DecoderFuzzer.fuzzDecoder(
                     CatalogCodec.encodeEntry(entry),
                     input ->
-                            assertThat(CatalogCodec.decodeEntry(input).getKey()).startsWith("v1/"));
+                            assertThat(CatalogCodec.decodeEntry(input).getKey()).matches("(?s)v[12]/.*"));
         }
     }
 }

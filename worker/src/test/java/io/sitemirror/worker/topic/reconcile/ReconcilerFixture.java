@@ -12,6 +12,7 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.RestrictiveTopicPolicy;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.TestTopics;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -38,20 +39,27 @@ final class ReconcilerFixture implements AutoCloseable {
     final ObservableValue<MirrorConfig> config = new ObservableValue<>(TestConfigs.createThreeSites(""));
     final ProblemRegistry problems = new ProblemRegistry();
     final Map<String, SiteExports> exports = new HashMap<>();
-    private final EmbeddedKafka kafka = new EmbeddedKafka(
+    final EmbeddedKafka kafka = new EmbeddedKafka(
             1,
             Map.of(
                     "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+                    "create.topic.policy.class.name", RestrictiveTopicPolicy.class.getName(),
                     "allow.everyone.if.no.acl.found", "true",
                     "log.message.timestamp.type", "LogAppendTime",
                     "log.message.timestamp.before.max.ms", "60000"));
     private final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
     final Admin admin = kafka.createAdmin();
-    private final InternalTopics internalTopics = new InternalTopics(admin, config, problems);
+    final InternalTopics internalTopics = new InternalTopics(admin, config, problems);
     final CatalogStore store = startStore("harbor", config);
     private final KafkaEventLoop eventLoop = clients.startEventLoop("lister");
+    Duration clockOffset = Duration.ZERO;
     private final ReconcilerContext context = new ReconcilerContext(
-            "harbor", config, new TopicAdmin(admin, clients), store, new CycleProblems("harbor", problems));
+            "harbor",
+            config,
+            new TopicAdmin(admin, clients),
+            store,
+            new CycleProblems("harbor", problems),
+            () -> System.nanoTime() + clockOffset.toNanos());
     private final TopicDiscovery discovery = new TopicDiscovery(context);
     private final CopyReconciler copyReconciler = new CopyReconciler(context, (site, candidates) -> Map.of());
     Set<String> unlistedTopics = Set.of();
@@ -107,11 +115,18 @@ final class ReconcilerFixture implements AutoCloseable {
                 .getOrDefault(name, Map.of());
     }
 
-    void produceRecord(String topic, String headerKey) {
+    void setConfigs(String name, Map<String, String> configs) {
+        context.admin().alterConfigs(Map.of(name, configs), (topic, failure) -> {});
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(describeConfigs(name)).containsAllEntriesOf(configs));
+        clockOffset = clockOffset.plusSeconds(3);
+    }
+
+    void produceRecord(String topic, String headerKey, Uuid originTopicId, int valueSize) {
         try (KafkaProducer<String, String> producer =
                 new KafkaProducer<>(kafka.getClientProperties(), new StringSerializer(), new StringSerializer())) {
-            ProducerRecord<String, String> record = new ProducerRecord<>(topic, "value");
-            record.headers().add(headerKey, new OriginHeader(Uuid.randomUuid(), 0, 0).encode());
+            ProducerRecord<String, String> record = new ProducerRecord<>(topic, "v".repeat(valueSize));
+            record.headers().add(headerKey, new OriginHeader(originTopicId, 0, 0).encode());
             TopicAdmin.getResult(producer.send(record));
         }
     }

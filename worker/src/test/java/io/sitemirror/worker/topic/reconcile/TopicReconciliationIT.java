@@ -88,7 +88,7 @@ class TopicReconciliationIT {
     @Test
     void adoptsATopicThatIsEmptyOrHoldsCopiedRecords() {
         Uuid topicId = harbor.createTopic("north.adopted", 2);
-        harbor.produceRecord("north.adopted", OriginHeader.KEY);
+        harbor.produceRecord("north.adopted", OriginHeader.KEY, getOriginId("adopted"), 1);
         exportTopic("adopted", 4, Map.of());
 
         assertThat(waitForCopy("north.adopted", 4).topicId()).isEqualTo(topicId);
@@ -97,8 +97,119 @@ class TopicReconciliationIT {
     }
 
     @Test
+    void adoptionNeitherShortensRetentionNorEnablesCompaction() {
+        harbor.createTopic("north.archive", 1);
+        harbor.setConfigs("north.archive", Map.of("retention.ms", "-1"));
+        harbor.produceRecord("north.archive", OriginHeader.KEY, getOriginId("archive"), 1);
+        exportTopic(
+                "archive",
+                1,
+                Map.of("retention.ms", "1000", "retention.bytes", "1", "cleanup.policy", "compact,delete"));
+
+        Map<String, String> expected = Map.of(
+                "message.timestamp.type",
+                "CreateTime",
+                "retention.ms",
+                "-1",
+                "retention.bytes",
+                "-1",
+                "cleanup.policy",
+                "delete");
+        waitForConfigs("north.archive", expected);
+        waitForProblem("north.archive", "copy_retention_differs");
+        assertThat(harbor.describeConfigs("north.archive")).containsAllEntriesOf(expected);
+    }
+
+    @Test
+    void refusesATopicWhoseHeadersNameAnotherOrigin() {
+        harbor.createTopic("north.audit", 1);
+        harbor.produceRecord("north.audit", OriginHeader.KEY, getOriginId("orders"), 1);
+        exportTopic("audit", 1, Map.of("retention.ms", "1"));
+
+        waitForProblem("north.audit", "topic_name_collision");
+        assertThat(harbor.describeConfigs("north.audit")).containsEntry("retention.ms", "604800000");
+    }
+
+    @Test
+    void keepsTheRetentionOfARecreatedOriginAndOfAnOperator() {
+        exportTopic("ledger", 1, Map.of("retention.ms", "9000000"));
+        waitForCopy("north.ledger", 1);
+        exportTopic("ledger", 1, Map.of("retention.ms", "8000000"));
+        waitForConfigs("north.ledger", Map.of("retention.ms", "8000000"));
+
+        exportTopic(new OriginTopic("north", "ledger", Uuid.randomUuid(), 1, Map.of("retention.ms", "1000")));
+        waitForProblem("north.ledger", "keeps {retention.ms=8000000}");
+        harbor.setConfigs("north.ledger", Map.of("retention.ms", "-1"));
+        waitForProblem("north.ledger", "keeps {retention.ms=-1}");
+        assertThat(harbor.describeConfigs("north.ledger")).containsEntry("retention.ms", "-1");
+    }
+
+    @Test
+    void scalesTheSizeLimitByTheMeasuredGrowthOfRecords() {
+        exportTopic("sized", 1, Map.of("retention.bytes", "10000000", "segment.bytes", "2000000"));
+        waitForConfigs("north.sized", Map.of("retention.bytes", Long.toString(14_000_000 * 8 + 49)));
+
+        harbor.produceRecord("north.sized", OriginHeader.KEY, getOriginId("sized"), 500_000);
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+        waitForConfigs("north.sized", Map.of("retention.bytes", Long.toString(14_000_000 * 9 / 8 + 49)));
+    }
+
+    @Test
+    void boundsCopiesOfTieredAndRepartitionTopicsUnlessOverridden() {
+        exportTopic("app-repartition", 1, Map.of("retention.ms", "-1"));
+        waitForConfigs("north.app-repartition", Map.of("retention.ms", "604800000"));
+        exportTopic("tiered", 1, Map.of("retention.ms", "-1", "remote.storage.enable", "true"));
+        waitForConfigs("north.tiered", Map.of("retention.ms", "604800000"));
+        waitForProblem("north.tiered", "Only the origin has tiered storage");
+
+        harbor.config.set(TestConfigs.createThreeSites("""
+                topics:
+                  overrides:
+                    - {pattern: tiered, sites: [east], configs: {retention.ms: 1}}
+                    - {pattern: tier.*, sites: [harbor], configs: {retention.ms: 86400000}}
+                    - {pattern: tiered, configs: {retention.ms: 2, flush.messages: 5}}
+                """));
+        waitForConfigs(
+                "north.tiered", Map.of("retention.ms", "86400000", "flush.messages", "5", "segment.ms", "21600000"));
+        assertThat(harbor.findProblems("north.tiered")).isEmpty();
+    }
+
+    @Test
+    void omitsARejectedOptionalConfigAndNamesARequiredOne() {
+        exportTopic("policy-optional", 1, Map.of("segment.bytes", "2000000", "segment.ms", "700000"));
+        waitForConfigs("north.policy-optional", Map.of("segment.bytes", "1073741824", "segment.ms", "700000"));
+        assertThat(harbor.internalTopics.ensureTopic("__sitemirror.policy", 1, Map.of()))
+                .succeedsWithin(TIMEOUT);
+
+        exportTopic("policy-required", 1, Map.of("segment.bytes", "2000000", "retention.ms", "-1"));
+        waitForProblem("north.policy-required", "required config {retention.ms=-1}");
+    }
+
+    @Test
+    void internalTopicsDoNotInheritASmallIndex() {
+        waitForConfigs(CatalogLog.TOPIC, Map.of("segment.index.bytes", "10485760"));
+    }
+
+    @Test
+    void acceptsLargeBatchesAndKeylessRecordsOnRequest() {
+        exportTopic(
+                "keyless", 1, Map.of("cleanup.policy", "compact", "retention.ms", "1000", "compression.type", "gzip"));
+        waitForConfigs("north.keyless", Map.of("cleanup.policy", "compact", "compression.type", "producer"));
+
+        harbor.store.requireBatchSize("north.keyless", 8_000_000);
+        harbor.store.requireKeylessRecords("north.keyless");
+        waitForConfigs(
+                "north.keyless",
+                Map.of("cleanup.policy", "delete", "retention.ms", "-1", "max.message.bytes", "9001024"));
+
+        harbor.clockOffset = harbor.clockOffset.plusMinutes(1);
+        waitForConfigs("north.keyless", Map.of("cleanup.policy", "compact", "max.message.bytes", "9001024"));
+        assertThat(harbor.store.getState().findSuspension("north.keyless")).isNull();
+    }
+
+    @Test
     void refusesATopicWithForeignRecordsUntilItIsDeleted() {
-        harbor.produceRecord("north.taken", "application");
+        harbor.produceRecord("north.taken", "application", getOriginId("taken"), 1);
         exportTopic("taken", 2, Map.of("retention.ms", "1"));
         harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.taken"))
                 .extracting(Problem::kind)
@@ -231,8 +342,24 @@ class TopicReconciliationIT {
     }
 
     private Map<String, OriginTopic> exportTopic(String name, int partitionCount, Map<String, String> configs) {
-        Map<String, OriginTopic> topics =
-                Map.of(name, new OriginTopic("north", name, new Uuid(1, name.hashCode()), partitionCount, configs));
+        return exportTopic(new OriginTopic("north", name, getOriginId(name), partitionCount, configs));
+    }
+
+    private static Uuid getOriginId(String name) {
+        return new Uuid(1, name.hashCode());
+    }
+
+    private void waitForConfigs(String name, Map<String, String> expected) {
+        harbor.runCyclesUntil(() -> assertThat(harbor.describeConfigs(name)).containsAllEntriesOf(expected));
+    }
+
+    private void waitForProblem(String name, String text) {
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.findProblems(name).toString()).contains(text));
+    }
+
+    private Map<String, OriginTopic> exportTopic(OriginTopic origin) {
+        Map<String, OriginTopic> topics = Map.of(origin.name(), origin);
         harbor.exports.put("north", new SiteExports(topics, Set.of(), false));
         return topics;
     }

@@ -1,0 +1,252 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import io.sitemirror.worker.topic.CopyConfigs;
+import io.sitemirror.worker.topic.CopyInputs;
+import io.sitemirror.worker.topic.CopyRetention;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.admin.ConfigRejection;
+import io.sitemirror.worker.topic.admin.Durability;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ApiException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Collects each copy's {@link CopyInputs}, and creates or alters the topic with the resulting configs. */
+final class CopyConfigurator {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyConfigurator.class);
+    private static final long MEASUREMENT_INTERVAL_NANOS =
+            Duration.ofSeconds(30).toNanos();
+
+    /** A topic that was just created. */
+    record CreatedCopy(Uuid topicId, int maxMessageBytes) {}
+
+    private record Derivation(
+            CopyInputs inputs, Map<String, String> configs, List<String> keptNames, boolean lacksTieredStorage) {}
+
+    /** By the copy's topic ID, the origin that it still follows while the catalog already has a later one. */
+    private final Map<Uuid, OriginTopic> followedOrigins = new HashMap<>();
+
+    private final Map<String, Derivation> derivations = new HashMap<>();
+    private final ReconcilerContext context;
+    private final TopicConfigCache configCache;
+    private final RejectedConfigs rejectedConfigs;
+    private final CompactionSuspensions suspensions;
+    private Map<String, Long> recordSizes = Map.of();
+    private long nextMeasurementNanos;
+
+    CopyConfigurator(ReconcilerContext context) {
+        this.context = context;
+        configCache = new TopicConfigCache(context);
+        rejectedConfigs = new RejectedConfigs(context);
+        suspensions = new CompactionSuspensions(context);
+        nextMeasurementNanos = context.nanoClock().getAsLong();
+    }
+
+    /** Creates a copy of each of {@code origins}, which is keyed by the copy's name. */
+    Map<String, CreatedCopy> createCopies(Map<String, OriginTopic> origins) {
+        Durability durability = context.admin()
+                .resolveDurability(context.config().get().replication().factor());
+        Map<String, NewTopic> topics = new HashMap<>();
+        origins.forEach((name, origin) -> topics.put(
+                name,
+                durability.defineTopic(
+                        name,
+                        origin.partitionCount(),
+                        deriveConfigs(name, origin, Map.of(), Map.of()).configs())));
+        Map<String, CreatedCopy> copies = new HashMap<>();
+        context.admin()
+                .createTopics(topics, (name, failure) -> {
+                    int partitionCount = getDerivation(name).inputs().origin().partitionCount();
+                    handleFailure(
+                            "Create",
+                            name,
+                            failure,
+                            getDerivation(name).configs(),
+                            trial ->
+                                    context.admin().validateTopic(durability.defineTopic(name, partitionCount, trial)));
+                })
+                .forEach((name, topicId) -> copies.put(
+                        name,
+                        new CreatedCopy(
+                                topicId,
+                                CopyConfigs.getMaxMessageBytes(
+                                        getDerivation(name).configs()))));
+        return copies;
+    }
+
+    /** Returns {@code max.message.bytes} of each copy that has the expected configs afterwards. */
+    Map<String, Integer> updateConfigs(Map<String, ExistingCopy> copies) {
+        refreshInputs(copies);
+        Map<String, Integer> messageLimits = new HashMap<>();
+        Map<String, Map<String, String>> changes = new HashMap<>();
+        copies.forEach((name, copy) -> {
+            Map<String, String> current = configCache.getConfigs(name);
+            if (!current.isEmpty()) {
+                Derivation derivation = deriveConfigs(name, copy.origin(), current, findPreviousConfigs(copy));
+                reportRetention(name, derivation);
+                messageLimits.put(name, CopyConfigs.getMaxMessageBytes(derivation.configs()));
+                if (!current.entrySet().containsAll(derivation.configs().entrySet())) {
+                    changes.put(name, selectChanges(current, derivation.configs()));
+                }
+            }
+        });
+        Set<String> alteredNames = context.admin()
+                .alterConfigs(
+                        changes,
+                        (name, failure) -> handleFailure(
+                                "AlterConfigs",
+                                name,
+                                failure,
+                                changes.getOrDefault(name, Map.of()),
+                                trial -> context.admin().validateAlteration(name, trial)));
+        alteredNames.forEach(name -> configCache.applyChanges(name, changes.getOrDefault(name, Map.of())));
+        messageLimits.keySet().removeIf(name -> changes.containsKey(name) && !alteredNames.contains(name));
+        for (String name : messageLimits.keySet()) {
+            followedOrigins.remove(Objects.requireNonNull(copies.get(name)).topicId());
+            if (getDerivation(name).inputs().compaction() == CopyInputs.Compaction.RESUMING) {
+                suspensions.deleteSuspension(name);
+            }
+        }
+        return messageLimits;
+    }
+
+    private void refreshInputs(Map<String, ExistingCopy> copies) {
+        rejectedConfigs.expireRejections();
+        derivations.keySet().retainAll(copies.keySet());
+        Map<String, Uuid> topicIds = new HashMap<>();
+        Set<String> sizeLimitedNames = new HashSet<>();
+        copies.forEach((name, copy) -> {
+            topicIds.put(name, copy.topicId());
+            if (copy.storedOrigin() != null && !copy.storedOrigin().equals(copy.origin())) {
+                followedOrigins.putIfAbsent(copy.topicId(), copy.storedOrigin());
+            }
+            if (!copy.origin()
+                    .configs()
+                    .getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "-1")
+                    .startsWith("-")) {
+                sizeLimitedNames.add(name);
+            }
+        });
+        configCache.refreshConfigs(topicIds);
+        long nowNanos = context.nanoClock().getAsLong();
+        if (!sizeLimitedNames.isEmpty() && nowNanos - nextMeasurementNanos >= 0) {
+            nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
+            try {
+                recordSizes = context.admin().measureRecordSizes(sizeLimitedNames);
+            } catch (ApiException e) {
+                LOG.warn(
+                        "Cannot read log sizes, so retention.bytes of copies assumes the smallest records: {}",
+                        e.toString());
+                recordSizes = Map.of();
+            }
+        }
+    }
+
+    private @Nullable Map<String, String> findPreviousConfigs(ExistingCopy copy) {
+        if (copy.empty()) {
+            return Map.of();
+        }
+        OriginTopic previous =
+                followedOrigins.containsKey(copy.topicId()) ? followedOrigins.get(copy.topicId()) : copy.storedOrigin();
+        return previous != null && previous.topicId().equals(copy.origin().topicId()) ? previous.configs() : null;
+    }
+
+    private Derivation deriveConfigs(
+            String name,
+            OriginTopic origin,
+            Map<String, String> currentConfigs,
+            @Nullable Map<String, String> previousOriginConfigs) {
+        CopyInputs inputs = new CopyInputs(
+                origin,
+                currentConfigs,
+                previousOriginConfigs,
+                context.config().get().topics().getOverrides(context.site(), origin.name()),
+                recordSizes.getOrDefault(name, 0L),
+                context.store().getState().getRequiredBatchSize(name),
+                suspensions.getCompaction(name),
+                rejectedConfigs.getOmittedNames(name));
+        Derivation derivation = derivations.get(name);
+        if (derivation == null || !derivation.inputs().equals(inputs)) {
+            CopyRetention retention = new CopyRetention(inputs);
+            derivation = new Derivation(
+                    inputs,
+                    CopyConfigs.intern(Map.copyOf(CopyConfigs.computeExpected(inputs))),
+                    retention.getKeptNames(),
+                    retention.lacksTieredStorage());
+            derivations.put(name, derivation);
+        }
+        return derivation;
+    }
+
+    private Derivation getDerivation(String name) {
+        return Objects.requireNonNull(derivations.get(name));
+    }
+
+    /** Leaves an unchanged retention out, so that a stale description does not undo an operator's change. */
+    private static Map<String, String> selectChanges(Map<String, String> current, Map<String, String> expected) {
+        Map<String, String> changes = new HashMap<>(expected);
+        if (CopyRetention.NAMES.stream().allMatch(name -> Objects.equals(current.get(name), expected.get(name)))) {
+            changes.keySet().removeAll(CopyRetention.NAMES);
+        }
+        return changes;
+    }
+
+    private void handleFailure(
+            String aclOperation,
+            String name,
+            KafkaException failure,
+            Map<String, String> configs,
+            ConfigRejection.Validator validator) {
+        BiConsumer<String, KafkaException> reportFailure = context.problems().createFailureHandler(aclOperation);
+        if (!ConfigRejection.isRejection(failure)) {
+            reportFailure.accept(name, failure);
+            return;
+        }
+        try {
+            rejectedConfigs.handleRejection(
+                    name,
+                    failure,
+                    configs,
+                    getDerivation(name).inputs().overrides().keySet(),
+                    validator);
+        } catch (ApiException e) {
+            reportFailure.accept(name, e);
+        }
+    }
+
+    private void reportRetention(String name, Derivation derivation) {
+        if (!derivation.keptNames().isEmpty()) {
+            Map<String, String> keptConfigs = new TreeMap<>(derivation.configs());
+            keptConfigs.keySet().retainAll(derivation.keptNames());
+            context.problems()
+                    .report(
+                            "copy_retention_differs",
+                            name,
+                            "The copy keeps " + keptConfigs
+                                    + ", because its origin's values could delete records that only the copy holds.",
+                            "Set these values, or the origin's, in topics.overrides.");
+        } else if (derivation.lacksTieredStorage()) {
+            context.problems()
+                    .report(
+                            "copy_retention_differs",
+                            name,
+                            "Only the origin has tiered storage, so the copy has the shorter retention.ms "
+                                    + derivation.configs().get(TopicConfig.RETENTION_MS_CONFIG) + ".",
+                            "Enable tiered storage at site " + context.site()
+                                    + ", or set retention.ms in topics.overrides.");
+        }
+    }
+}

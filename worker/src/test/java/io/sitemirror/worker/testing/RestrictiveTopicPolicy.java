@@ -1,0 +1,24 @@
+package io.sitemirror.worker.testing;
+
+import java.util.Map;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.server.policy.CreateTopicPolicy;
+
+/** Requires large segments of topics whose name contains "policy", and forbids their unlimited retention. */
+public final class RestrictiveTopicPolicy implements CreateTopicPolicy {
+    @Override
+    public void validate(CreateTopicPolicy.RequestMetadata request) {
+        Map<String, String> configs = request.configs();
+        if (request.topic().contains("policy")
+                && (Long.parseLong(configs.getOrDefault("segment.bytes", "1073741824")) < 50 << 20
+                        || "-1".equals(configs.get("retention.ms")))) {
+            throw new PolicyViolationException("The topic violates the policy");
+        }
+    }
+
+    @Override
+    public void configure(Map<String, ?> configs) {}
+
+    @Override
+    public void close() {}
+}
