@@ -2,6 +2,7 @@ package io.sitemirror.testbed;
 
 import io.sitemirror.testbed.bench.BenchCommand;
 import io.sitemirror.testbed.chaos.ChaosCommand;
+import io.sitemirror.testbed.chaos.UpgradeCommand;
 import io.sitemirror.testbed.demo.DemoCommand;
 import io.sitemirror.testbed.launcher.Replicator;
 import io.sitemirror.testbed.launcher.TestbedCommand;
@@ -24,7 +25,13 @@ import picocli.CommandLine.TypeConversionException;
 /** The commands that need a checkout. Exit codes: 0 success, 1 failure, 2 bad usage. */
 @Command(
         name = "sitemirror",
-        subcommands = {DemoCommand.class, BenchCommand.class, ChaosCommand.class, TestbedCommand.class})
+        subcommands = {
+            DemoCommand.class,
+            BenchCommand.class,
+            ChaosCommand.class,
+            UpgradeCommand.class,
+            TestbedCommand.class
+        })
 public final class TestbedMain {
     private static final Pattern DURATION = Pattern.compile("(\\d{1,6}(?:\\.\\d{1,6})?) *([a-z]+)");
     private static final Map<String, Double> NANOS_PER_UNIT =

@@ -165,7 +165,7 @@ public final class Experiment {
         waitUntil(description, timeout, Duration.ofMillis(POLL_INTERVAL_MS), condition);
     }
 
-    void waitUntil(String description, Duration timeout, Duration pollInterval, BooleanSupplier condition)
+    public void waitUntil(String description, Duration timeout, Duration pollInterval, BooleanSupplier condition)
             throws InterruptedException {
         long deadlineMs = getTimeMs() + timeout.toMillis();
         while (!condition.getAsBoolean()) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Spec;
 public final class ChaosCommand implements Callable<Integer> {
     private static final double DEFAULT_SCALE = 0.01;
     private static final int NODES_PER_SITE = 3;
+    private static final int FAULTS_PER_MOVE_ROUND = 100;
     private static final Duration WARM_UP = Duration.ofSeconds(12);
 
     /** A shorter run has too few restarts to recover the CPU time that creating the archives takes. */
@@ -40,6 +42,9 @@ public final class ChaosCommand implements Callable<Integer> {
 
     @Mixin
     ExperimentOptions options = new ExperimentOptions();
+
+    @Mixin
+    MoveRounds moves = new MoveRounds();
 
     @Option(names = "--faults", paramLabel = "N", description = "Number of faults. Default: one of each kind.")
     int faultCount;
@@ -65,9 +70,7 @@ public final class ChaosCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException, IOException {
-        options.getLoad().setDefaultScale(DEFAULT_SCALE);
-        options.getLoad().validate();
-        options.getLoad().selectVariantBySeed();
+        prepareLoad(options);
         options.getLoad().useShortRequestTimeout();
         options.setDefaultNodeCounts(NODES_PER_SITE, NODES_PER_SITE);
         if (options.getWorkerCount() < 2) {
@@ -80,8 +83,7 @@ public final class ChaosCommand implements Callable<Integer> {
         if (faultCount < 1 && spec.commandLine().getParseResult().hasMatchedOption("--faults")) {
             throw new IllegalArgumentException("--faults must be at least 1, but is " + faultCount);
         }
-        options.setDefaultBudget(Math.round(Math.max(options.getLoad().getScale(), DEFAULT_SCALE)
-                * ExperimentOptions.BIXBY_BUDGET_BITS_PER_SECOND));
+
         options.setTestbedCustomizer(testbed -> testbed.workerIsolation(true)
                 .brokerVersion(getOldestVersionSite(), TestbedOptions.OLDEST_BROKER_VERSION)
                 // With old timestamps, brokers then forget the workers' producers between most batches.
@@ -91,6 +93,15 @@ public final class ChaosCommand implements Callable<Integer> {
                             options, JvmProfile.SMALL, (experiment, report) -> runScenario(experiment, disks, report))
                     .print(spec.commandLine().getOut(), options.isJson());
         }
+    }
+
+    /** Applies the default scale, the seed's kind of records, and a budget in proportion to the load. */
+    static void prepareLoad(ExperimentOptions options) {
+        options.getLoad().setDefaultScale(DEFAULT_SCALE);
+        options.getLoad().validate();
+        options.getLoad().selectVariantBySeed();
+        options.setDefaultBudget(Math.round(Math.max(options.getLoad().getScale(), DEFAULT_SCALE)
+                * ExperimentOptions.BIXBY_BUDGET_BITS_PER_SECOND));
     }
 
     private int getFaultCount() {
@@ -118,7 +129,11 @@ public final class ChaosCommand implements Callable<Integer> {
         MeasurementWindow wholeRun = checker.startWindow();
         report.putFinal("checkpoint_age_max_s", () -> wholeRun.getMaxCheckpointAgeMs() / 1e3);
         report.putFinal("outstanding_count", () -> (double) checker.countOutstanding());
-        experiment.startLoad(WARM_UP, report);
+        report.putFinal("move_count", moves::getCompletedCount);
+        experiment.startLoad(Duration.ZERO, report);
+        ConcurrentSteps.runAll(List.of(
+                () -> experiment.runFor(WARM_UP),
+                () -> moves.runRound(experiment, options.getLoad().getSeed())));
         // A group whose site goes dark before its first checkpoint has no position. A late one still violates P5.
         experiment.waitUntil("every group has its first positions", Experiment.STEP_TIMEOUT, checker::hasAllPositions);
         if (getFaultCount() >= MIN_FAULT_COUNT_FOR_ARCHIVES) {
@@ -128,7 +143,7 @@ public final class ChaosCommand implements Callable<Integer> {
         Measurement measurement = new Measurement(experiment);
         RoundRunner runner = new RoundRunner(experiment, disks, !recoveryIntervals);
         try {
-            runRounds(experiment, runner, report);
+            runRounds(experiment, disks, runner, report);
         } finally {
             report.put("fault_count", runner.getFaultCount());
             report.put("fault_counts", runner.getFaultCounts());
@@ -138,7 +153,20 @@ public final class ChaosCommand implements Callable<Integer> {
         measurement.reportLoad(report);
     }
 
-    private void runRounds(Experiment experiment, RoundRunner runner, Report report) throws InterruptedException {
+    /** These faults have their own plan and are not counted, so the moves do not change what a seed injects otherwise. */
+    private void runMovesUnderWorkerFaults(Experiment experiment, MemoryDisks disks, long seed)
+            throws InterruptedException {
+        Set<FaultKind> workerKinds = kinds.stream()
+                .filter(kind -> kind.getScope() == FaultKind.Scope.WORKERS)
+                .collect(Collectors.toSet());
+        List<List<Fault>> faults = new FaultPlan(seed, workerKinds, Integer.MAX_VALUE, true).planRound();
+        RoundRunner runner = new RoundRunner(experiment, disks, !recoveryIntervals);
+        ConcurrentSteps.runAll(List.of(() -> moves.runRound(experiment, seed), () -> runner.injectFaults(faults)));
+        runner.waitForRecovery();
+    }
+
+    private void runRounds(Experiment experiment, MemoryDisks disks, RoundRunner runner, Report report)
+            throws InterruptedException {
         HistoryChecker checker = experiment.getChecker();
         DoubleSummaryStatistics convergenceSeconds = new DoubleSummaryStatistics();
         DoubleSummaryStatistics loadAverages = new DoubleSummaryStatistics();
@@ -148,7 +176,12 @@ public final class ChaosCommand implements Callable<Integer> {
         FaultPlan plan = new FaultPlan(options.getLoad().getSeed(), kinds, getFaultCount(), faultCount > 0);
         for (List<List<Fault>> round = plan.planRound(); !round.isEmpty(); round = plan.planRound()) {
             MeasurementWindow window = checker.startWindow();
+            int previousFaultCount = runner.getFaultCount();
             double seconds = runner.runRound(round) / 1e3;
+            if (moves.isEnabled()
+                    && runner.getFaultCount() / FAULTS_PER_MOVE_ROUND > previousFaultCount / FAULTS_PER_MOVE_ROUND) {
+                runMovesUnderWorkerFaults(experiment, disks, options.getLoad().getSeed() + runner.getFaultCount());
+            }
             window.stop();
             double loadAverage = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
             convergenceSeconds.accept(seconds);

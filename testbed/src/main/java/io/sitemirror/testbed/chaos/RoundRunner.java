@@ -6,12 +6,7 @@ import io.sitemirror.testbed.launcher.Testbed;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
 
 /**
@@ -50,24 +45,23 @@ final class RoundRunner {
      * partition by restarting its worker. Returns the milliseconds from the end of the last fault until then.
      */
     int runRound(List<List<Fault>> sequences) throws InterruptedException {
+        injectFaults(sequences);
+        return waitForRecovery();
+    }
+
+    void injectFaults(List<List<Fault>> sequences) throws InterruptedException {
         Phaser barrier = new Phaser() {
             @Override
             protected boolean onAdvance(int phase, int partyCount) {
                 return false;
             }
         };
-        ExecutorService executor = Executors.newCachedThreadPool();
-        try {
-            for (Future<Integer> result : executor.invokeAll(sequences.stream()
-                    .map(sequence -> createTask(sequence, barrier))
-                    .toList())) {
-                result.get();
-            }
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
-        } finally {
-            executor.shutdownNow();
-        }
+        ConcurrentSteps.runAll(sequences.stream()
+                .map(sequence -> createTask(sequence, barrier))
+                .toList());
+    }
+
+    int waitForRecovery() throws InterruptedException {
         Testbed.SITES.forEach(site -> WorkerFaults.requireRunningWorkers(experiment.getTestbed(), site));
         int endMs = experiment.getTimeMs();
         int convergenceMs = experiment.waitUntilCopiesAreCurrent() - endMs;
@@ -76,7 +70,7 @@ final class RoundRunner {
         return convergenceMs;
     }
 
-    private Callable<Integer> createTask(List<Fault> sequence, Phaser barrier) {
+    private ConcurrentSteps.Step createTask(List<Fault> sequence, Phaser barrier) {
         return () -> {
             boolean registered = false;
             try {
@@ -100,7 +94,6 @@ final class RoundRunner {
                     barrier.arriveAndDeregister();
                 }
             }
-            return sequence.size();
         };
     }
 

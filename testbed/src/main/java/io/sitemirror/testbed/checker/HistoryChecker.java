@@ -53,6 +53,11 @@ public final class HistoryChecker {
         return group;
     }
 
+    /** Returns the history of a group that has its own topics. It may be called at any time. */
+    public MoveHistory createMoveHistory(String groupId) {
+        return new MoveHistory(run, groupId);
+    }
+
     public List<String> getSites() {
         return run.sites;
     }

@@ -89,6 +89,14 @@ public final class OutageLog {
         return Math.max(returnMs, getEndMs(Kind.LINK, site));
     }
 
+    /** Returns when the last outage of any kind at {@code site} ended, as {@link #getEndMs}. */
+    synchronized int getLastEndMs(int site) {
+        return outagesByKind.values().stream()
+                .mapToInt(outages -> outages[site].endMs())
+                .max()
+                .orElse(0);
+    }
+
     /** Returns since when every partition of {@code site} has had a running leader, or {@link #NEVER}. */
     synchronized int getWritableSinceMs(int site) {
         return Math.max(getEndMs(Kind.SITE, site), getEndMs(Kind.BROKER, site));

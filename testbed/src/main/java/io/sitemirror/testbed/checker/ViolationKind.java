@@ -17,6 +17,7 @@ public enum ViolationKind {
     POSITION_PAST_END(Promise.P4),
     POSITION_MISSING(Promise.P4),
     CONSUMER_SKIPPED_RECORDS(Promise.P4),
+    REWIND_LOST(Promise.P4),
     CHECKPOINT_TOO_OLD(Promise.P5),
     REPEATS_BEYOND_CHECKPOINT(Promise.P5),
     BUDGET_EXCEEDED(Promise.P6),

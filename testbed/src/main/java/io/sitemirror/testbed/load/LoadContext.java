@@ -5,12 +5,16 @@ import io.sitemirror.testbed.checker.PartitionHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** The settings, controls and counters that all clients of one workload share. */
@@ -19,6 +23,7 @@ final class LoadContext {
     final RunClock clock;
     final HistoryChecker checker;
     final List<TransactionTimes> transactionTimes;
+    final ClientThreads threads = new ClientThreads();
     final LongAdder scheduledRecords = new LongAdder();
     final LongAdder savedRecords = new LongAdder();
     final LongAdder payloadBytes = new LongAdder();
@@ -77,6 +82,21 @@ final class LoadContext {
                                 CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG)
                         .forEach(key -> properties.put(key, (int) timeout.toMillis())));
         return properties;
+    }
+
+    <T> T getResult(KafkaFuture<T> future, String operation, int site) throws InterruptedException {
+        try {
+            return future.get();
+        } catch (ExecutionException e) {
+            String advice = e.getCause() instanceof TopicExistsException ? " Use another --prefix." : "";
+            throw new IllegalStateException(
+                    "Cannot " + operation + " at " + checker.getSites().get(site) + ": " + e.getMessage() + advice, e);
+        }
+    }
+
+    /** Returns the pattern that matches the topics of {@code topicPattern} and their copies. */
+    Pattern createSubscription(String topicPattern) {
+        return Pattern.compile("((" + String.join("|", checker.getSites()) + ")\\.)?" + topicPattern);
     }
 
     KafkaConsumer<byte[], byte[]> createConsumer(int site, String name, Map<String, Object> overrides) {

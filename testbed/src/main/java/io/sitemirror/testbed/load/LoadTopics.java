@@ -16,11 +16,9 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.internals.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +71,7 @@ final class LoadTopics {
     void createAt(int site) throws InterruptedException {
         for (int start = 0; start < topics.size(); start += MAX_TOPICS_PER_REQUEST) {
             List<NewTopic> batch = topics.subList(start, Math.min(topics.size(), start + MAX_TOPICS_PER_REQUEST));
-            getResult(sites.get(site).admin().createTopics(batch).all(), "create topics", site);
+            context.getResult(sites.get(site).admin().createTopics(batch).all(), "create topics", site);
         }
     }
 
@@ -91,11 +89,11 @@ final class LoadTopics {
     }
 
     Set<String> listNames(int site) throws InterruptedException {
-        return getResult(sites.get(site).admin().listTopics().names(), "list topics", site);
+        return context.getResult(sites.get(site).admin().listTopics().names(), "list topics", site);
     }
 
     Set<Integer> listBrokerIds(int site) throws InterruptedException {
-        return getResult(sites.get(site).admin().describeCluster().nodes(), "list brokers", site).stream()
+        return context.getResult(sites.get(site).admin().describeCluster().nodes(), "list brokers", site).stream()
                 .map(Node::id)
                 .collect(Collectors.toSet());
     }
@@ -107,8 +105,8 @@ final class LoadTopics {
                 .getPartitions()
                 .forEach(
                         partition -> names.add(partition.getTopicPartition(site).topic()));
-        Map<String, TopicDescription> descriptions =
-                getResult(sites.get(site).admin().describeTopics(names).allTopicNames(), "describe topics", site);
+        Map<String, TopicDescription> descriptions = context.getResult(
+                sites.get(site).admin().describeTopics(names).allTopicNames(), "describe topics", site);
         Set<TopicPartition> replicas = new HashSet<>();
         descriptions.forEach((name, topic) -> topic.partitions().stream()
                 .filter(partition -> partition.replicas().stream().anyMatch(broker -> broker.id() == brokerId))
@@ -138,18 +136,6 @@ final class LoadTopics {
             return null;
         } catch (ExecutionException e) {
             return String.valueOf(e.getCause());
-        }
-    }
-
-    private <T> T getResult(KafkaFuture<T> future, String operation, int site) throws InterruptedException {
-        try {
-            return future.get();
-        } catch (ExecutionException e) {
-            String advice = e.getCause() instanceof TopicExistsException ? " Use another --prefix." : "";
-            throw new IllegalStateException(
-                    "Cannot " + operation + " at " + context.checker.getSites().get(site) + ": " + e.getMessage()
-                            + advice,
-                    e);
         }
     }
 }

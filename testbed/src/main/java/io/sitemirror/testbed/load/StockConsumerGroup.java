@@ -51,7 +51,7 @@ final class StockConsumerGroup implements MovableGroup, ClientTask {
         this.context = context;
         this.history = history;
         homeSite = history.getSite();
-        subscription = Pattern.compile("((" + String.join("|", context.checker.getSites()) + ")\\.)?" + topic);
+        subscription = context.createSubscription(topic);
     }
 
     @Override

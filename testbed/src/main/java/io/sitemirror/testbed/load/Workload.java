@@ -7,9 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a load against a set of sites and feeds a {@link HistoryChecker}. Call {@link #startRecords},
@@ -21,16 +19,15 @@ public final class Workload implements AutoCloseable {
 
     private static final int POLL_INTERVAL_MS = 200;
     private static final int PRODUCER_STOP_TIMEOUT_MS = 60_000;
-    private static final int THREAD_STOP_TIMEOUT_MS = 2_000;
 
     private final LoadContext context;
     private final List<SiteClients> sites;
     private final LoadTopics topics;
     private final GroupPopulation groups;
     private final List<PositionObserver> observers = new ArrayList<>();
-    private final List<Thread> threads = new ArrayList<>();
+
     private final List<Thread> producerThreads = new ArrayList<>();
-    private final AtomicReference<@Nullable IllegalStateException> clientFailure = new AtomicReference<>();
+
     private boolean lagProbesStarted;
 
     /** Connects to {@code bootstrapServers}, whose iteration order defines the site indexes. */
@@ -69,7 +66,7 @@ public final class Workload implements AutoCloseable {
         startReaders(LogReader.Mode.COMMITTED);
         startReaders(LogReader.Mode.UNCOMMITTED);
         for (int site = 0; site < sites.size(); site++) {
-            producerThreads.add(startThread("producer-" + site, new SiteProducer(context, site)));
+            producerThreads.add(context.threads.startThread("producer-" + site, new SiteProducer(context, site)));
         }
     }
 
@@ -82,7 +79,7 @@ public final class Workload implements AutoCloseable {
     }
 
     public void startGroups() {
-        groups.getStockGroups().forEach(group -> startThread("consumer", group));
+        groups.getStockGroups().forEach(group -> context.threads.startThread("consumer", group));
         IntStream.range(0, sites.size()).mapToObj(groups::startAt).forEach(observers::add);
     }
 
@@ -140,6 +137,11 @@ public final class Workload implements AutoCloseable {
         return topics.describeBroker(site, brokerId);
     }
 
+    /** Returns a group without topics or consumers. No other may have the same {@code name} and {@code index}. */
+    public ScriptedGroup createScriptedGroup(String name, int index) {
+        return new ScriptedGroup(context, sites, context.options.createName(name, index));
+    }
+
     public BrokerProbe startBrokerProbe(int site) throws InterruptedException {
         BrokerProbe probe = new BrokerProbe(context.clock, sites.get(site).observerLoop(), topics.listBrokerIds(site));
         probe.start();
@@ -158,10 +160,7 @@ public final class Workload implements AutoCloseable {
 
     /** Throws if a client has ended with an exception. */
     public void checkClients() {
-        IllegalStateException failure = clientFailure.get();
-        if (failure != null) {
-            throw failure;
-        }
+        context.threads.throwIfFailed();
     }
 
     /** Stops the producers, lets every group commit the end of its partitions, and waits for all of it to arrive. */
@@ -191,14 +190,7 @@ public final class Workload implements AutoCloseable {
         context.closed = true;
         context.finishing = true;
         sites.forEach(SiteClients::close);
-        try {
-            for (Thread thread : threads) {
-                thread.join(THREAD_STOP_TIMEOUT_MS);
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-        threads.forEach(Thread::interrupt);
+        context.threads.stopThreads();
     }
 
     private void waitForOutstanding() throws InterruptedException {
@@ -217,25 +209,8 @@ public final class Workload implements AutoCloseable {
 
     private void startReaders(LogReader.Mode mode) {
         for (int site = 0; site < sites.size(); site++) {
-            LogReader.createReaders(context, site, mode).forEach(reader -> startThread(mode + "-reader", reader));
+            LogReader.createReaders(context, site, mode)
+                    .forEach(reader -> context.threads.startThread(mode + "-reader", reader));
         }
-    }
-
-    private Thread startThread(String name, ClientTask task) {
-        Thread thread = new Thread(
-                () -> {
-                    try {
-                        task.run();
-                    } catch (InterruptedException e) {
-                        Thread.currentThread().interrupt();
-                    }
-                },
-                "load-" + name);
-        thread.setUncaughtExceptionHandler((failedThread, failure) -> clientFailure.compareAndSet(
-                null, new IllegalStateException("Client " + name + " failed: " + failure, failure)));
-        thread.setDaemon(true);
-        thread.start();
-        threads.add(thread);
-        return thread;
     }
 }
