@@ -6,8 +6,11 @@ import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.proto.GroupSummary;
 import java.util.List;
 import java.util.Set;
@@ -110,7 +113,7 @@ final class GroupInspector {
         Checkpoint checkpoint = position.findCheckpoint(position.source);
         if (position.translationState != TranslationState.ACTIVE
                 || checkpoint == null
-                || checkpoint.generation().kind() != Generation.Kind.COMMIT) {
+                || checkpoint.version().kind() != CheckpointVersion.Kind.COMMIT) {
             return false;
         }
         LocalPosition translation = offsets.toLocal(position.partition, checkpoint.position());

@@ -4,13 +4,26 @@ import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
-import io.sitemirror.worker.position.TranslationPlanner.Write;
+import io.sitemirror.worker.position.commit.TranslationPlanner;
+import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
+import io.sitemirror.worker.position.exchange.CheckpointInbox;
+import io.sitemirror.worker.position.exchange.ExportBatcher;
+import io.sitemirror.worker.position.exchange.ImportProgress;
+import io.sitemirror.worker.position.ingest.CommitConverter;
+import io.sitemirror.worker.position.ingest.OffsetsTail;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.session.TransactionalIdPair;
+import io.sitemirror.worker.position.state.ActivityDetector;
+import io.sitemirror.worker.position.state.ExpirySweep;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.ShardState;
+import io.sitemirror.worker.position.state.ShardSummary;
+import io.sitemirror.worker.position.state.WaitingPositions;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
@@ -31,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the stored state is the result of the log up to the stored read offset, so a takeover loses no commit.
  */
-final class PositionShard {
+public final class PositionShard {
     /** From one transaction's start to the next. It trades checkpoint age against the brokers' cost per transaction. */
     private static final long TRANSACTION_INTERVAL_NANOS =
             Duration.ofMillis(550).toNanos();
@@ -53,13 +66,13 @@ final class PositionShard {
     /** Covers the default session timeout of 45 s, after which the coordinator has removed dead members itself. */
     private static final long RESTART_WINDOW_MS = 60_000;
 
-    final ShardId id;
-    final ShardState state;
-    final ShardSummary summary;
-    final TranslationPlanner planner;
-    final ActivityDetector activity;
-    final CheckpointInbox inbox;
-    final ImportProgress importProgress = new ImportProgress();
+    public final ShardId id;
+    public final ShardState state;
+    public final ShardSummary summary;
+    public final TranslationPlanner planner;
+    public final ActivityDetector activity;
+    public final CheckpointInbox inbox;
+    public final ImportProgress importProgress = new ImportProgress();
 
     private final ExportBatcher exportBatcher = new ExportBatcher();
     private final Scheduler scheduler;
@@ -85,7 +98,7 @@ final class PositionShard {
     private long stepStartNanos;
     private long continuityDeadlineNanos;
 
-    PositionShard(
+    public PositionShard(
             ShardContext context,
             ShardId id,
             TransactionalIdPair transactionalIds,
@@ -113,7 +126,7 @@ final class PositionShard {
     }
 
     /** Starts loading. If that ends before {@code deadlineNanos}, the site is known not to have been dark. */
-    void start(long deadlineNanos) {
+    public void start(long deadlineNanos) {
         continuityDeadlineNanos = deadlineNanos;
         startStep();
         // The state is read during the fence, up to the fence's marker.
@@ -121,38 +134,38 @@ final class PositionShard {
         loader.startLoading(this::startStep);
     }
 
-    void close() {
+    public void close() {
         session.close();
         state.close();
         summary.clearProblems();
     }
 
-    boolean isRunning() {
+    public boolean isRunning() {
         return loaded && !session.isClosed();
     }
 
     /** Returns whether this shard found that the site had restarted, and has not stored that yet. */
-    boolean isRestartUnstored() {
+    public boolean isRestartUnstored() {
         return restartUnstored;
     }
 
     /** Returns whether another site may hold checkpoints of this site that the shard has lost. */
-    boolean isReturnPending() {
+    public boolean isReturnPending() {
         return !progress.getCheckpointsReturned();
     }
 
-    long getMaxSilenceMs() {
+    public long getMaxSilenceMs() {
         return importProgress.getMaxSilenceMs(state.getScope().configuredSites().size() - 1, scheduler.getNanoTime());
     }
 
     /** Returns the latest time at which all local commits are known to have been read. */
-    long getCaughtUpNanos() {
+    public long getCaughtUpNanos() {
         return cursor == null ? Long.MIN_VALUE : cursor.getCaughtUpNanos();
     }
 
     /** Returns the time before which all commits at {@code source} are translated, or null if there is none. */
     @Nullable
-    Long getTranslatedNanos(String source) {
+    public Long getTranslatedNanos(String source) {
         Long translatedNanos = importProgress.getTranslatedNanos(source);
         return translatedNanos == null
                 ? null
@@ -160,7 +173,7 @@ final class PositionShard {
     }
 
     /** Returns whether a local commit made before {@code timeMs} is still to be replaced by a translation. */
-    boolean isImportDeferred(long timeMs) {
+    public boolean isImportDeferred(long timeMs) {
         Stream<PositionState> writtenPositions = transaction == null
                 ? Stream.of()
                 : transaction.getWrites().stream().map(Write::position);
@@ -172,17 +185,17 @@ final class PositionShard {
                         && position.history.getTimeMs() < timeMs);
     }
 
-    List<PositionState> takePositionsToExport() {
+    public List<PositionState> takePositionsToExport() {
         return exportBatcher.takeDuePositions(state.positionsToExport.drain(), scheduler.getNanoTime());
     }
 
     /** Suspends the intervals between transactions, because the checkpoints that arrive next have waited for a takeover. */
-    void startCatchUp() {
+    public void startCatchUp() {
         catchUpEndNanos = scheduler.getNanoTime() + CATCH_UP_NANOS;
     }
 
     /** Does the work that has accumulated. Translations are committed again every {@code refreshInterval}. */
-    void runTick(Duration refreshInterval) {
+    public void runTick(Duration refreshInterval) {
         long nowNanos = scheduler.getNanoTime();
         if (transaction != null && transaction.isFinished() && isRunning()) {
             finishTransaction(transaction);

@@ -9,6 +9,7 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.query.GroupSelector;
 import io.sitemirror.worker.position.session.ShardContext;
+import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;

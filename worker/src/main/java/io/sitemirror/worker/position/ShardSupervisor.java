@@ -6,6 +6,8 @@ import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.position.session.TransactionalIdPair;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.state.WaitingPositions;
 import io.sitemirror.worker.topic.TopicNames;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -1,8 +1,13 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.worker.position.TranslationPlanner.Write;
+import io.sitemirror.worker.position.commit.TranslationPlanner;
+import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
+import io.sitemirror.worker.position.ingest.OffsetsTail;
 import io.sitemirror.worker.position.session.CommitPipeline;
 import io.sitemirror.worker.position.session.ShardSession;
+import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.ShardState;
+import io.sitemirror.worker.position.store.StateCodec;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -8,7 +8,7 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.wire.CheckpointEncoder;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.CheckpointGeneration;
@@ -69,7 +69,7 @@ public class PositionMessageFuzzTest extends PositionScenario {
         CheckpointEncoder encoder = new CheckpointEncoder();
         for (Row row : rows) {
             String site = SimulatedMesh.SITE_NAMES.get(Math.floorMod(row.siteIndex(), SimulatedMesh.SITE_NAMES.size()));
-            Generation generation = Generation.fromProto(row.generation().toBuilder()
+            CheckpointVersion generation = CheckpointVersion.fromProto(row.generation().toBuilder()
                     .setSite(site)
                     .putCounters(site, row.counter())
                     .build());

@@ -7,7 +7,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.commit.TranslationPlanner;
+import io.sitemirror.worker.position.ingest.CommitConverter;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.state.ActivityDetector;
+import io.sitemirror.worker.position.state.ExpirySweep;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.state.ShardState;
+import io.sitemirror.worker.position.state.ShardSummary;
+import io.sitemirror.worker.position.state.WaitingPositions;
+import io.sitemirror.worker.position.store.StateCodec;
 import io.sitemirror.worker.proto.StoredCheckpointKey;
 import io.sitemirror.worker.proto.StoredPositionBlock;
 import io.sitemirror.worker.proto.StoredShardProgress;
@@ -88,8 +97,8 @@ public class StateCodecFuzzTest {
     private static Map<ByteBuffer, ByteBuffer> createRecords(StoredPositionBlock block, int blockIndex) {
         StoredPositionBlock.Builder value =
                 StoredPositionBlock.newBuilder().addTopics("orders").addTopicIds(TopicIds.toProto(new Uuid(1, 1)));
-        SimulatedMesh.SITE_NAMES.forEach(
-                site -> value.addGenerations(Generation.createAfter(List.of(), site, 0, Generation.Kind.COMMIT, 0)
+        SimulatedMesh.SITE_NAMES.forEach(site ->
+                value.addGenerations(CheckpointVersion.createAfter(List.of(), site, 0, CheckpointVersion.Kind.COMMIT, 0)
                         .toProto()));
         return new LinkedHashMap<>(Map.of(
                 encodeMessage(createKey().setBlockIndex(blockIndex).build()),

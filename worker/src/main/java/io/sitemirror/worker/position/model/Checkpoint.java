@@ -3,20 +3,20 @@ package io.sitemirror.worker.position.model;
 import io.sitemirror.client.OriginPosition;
 
 /** One site's latest position of a group in one partition, with the application's commit metadata. */
-public record Checkpoint(Generation generation, OriginPosition position, String metadata) {
+public record Checkpoint(CheckpointVersion version, OriginPosition position, String metadata) {
     /** Kafka's default for {@code offset.metadata.max.bytes}, which brokers compare with the length in characters. */
     public static final int MAX_METADATA_LENGTH = 4096;
 
     public Checkpoint withOffset(long offset) {
         return new Checkpoint(
-                generation, new OriginPosition(position.topicId(), position.leaderEpoch(), offset), metadata);
+                version, new OriginPosition(position.topicId(), position.leaderEpoch(), offset), metadata);
     }
 
     public Checkpoint toRetired() {
-        return new Checkpoint(generation.toRetired(), position, metadata);
+        return new Checkpoint(version.toRetired(), position, metadata);
     }
 
     public String getSite() {
-        return generation.site();
+        return version.site();
     }
 }

@@ -9,26 +9,26 @@ import org.apache.kafka.common.Uuid;
  * collector would have to track and copy; see journal/position-speed.md.
  */
 public class CheckpointCell {
-    private Generation generation;
+    private CheckpointVersion version;
     private Uuid topicId;
     private String metadata;
     private int leaderEpoch;
     private long offset;
 
     public CheckpointCell(Checkpoint checkpoint) {
-        generation = checkpoint.generation();
+        version = checkpoint.version();
         topicId = checkpoint.position().topicId();
         metadata = checkpoint.metadata();
         setCheckpoint(checkpoint);
     }
 
     public final Checkpoint getCheckpoint() {
-        return new Checkpoint(generation, new OriginPosition(topicId, leaderEpoch, offset), metadata);
+        return new Checkpoint(version, new OriginPosition(topicId, leaderEpoch, offset), metadata);
     }
 
     public final void setCheckpoint(Checkpoint checkpoint) {
         if (!equalsExceptOffset(checkpoint)) {
-            generation = checkpoint.generation();
+            version = checkpoint.version();
             topicId = checkpoint.position().topicId();
             metadata = checkpoint.metadata();
             leaderEpoch = checkpoint.position().leaderEpoch();
@@ -36,8 +36,8 @@ public class CheckpointCell {
         offset = checkpoint.position().offset();
     }
 
-    public final Generation getGeneration() {
-        return generation;
+    public final CheckpointVersion getVersion() {
+        return version;
     }
 
     public final long getOffset() {
@@ -49,7 +49,7 @@ public class CheckpointCell {
     }
 
     public final boolean equalsExceptOffset(Checkpoint checkpoint) {
-        return Objects.equals(generation, checkpoint.generation())
+        return Objects.equals(version, checkpoint.version())
                 && Objects.equals(topicId, checkpoint.position().topicId())
                 && metadata.equals(checkpoint.metadata())
                 && leaderEpoch == checkpoint.position().leaderEpoch();

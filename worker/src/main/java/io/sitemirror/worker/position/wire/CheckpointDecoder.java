@@ -6,7 +6,7 @@ import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointCell;
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.CheckpointUpdate;
 import java.io.IOException;
@@ -41,7 +41,7 @@ public final class CheckpointDecoder {
     private final List<ReceivedPosition> positions = new ArrayList<>();
     private final List<String> groups = new ArrayList<>();
     private final List<Topic> topics = new ArrayList<>();
-    private final List<Generation> generations = new ArrayList<>();
+    private final List<CheckpointVersion> generations = new ArrayList<>();
     private final String localSite;
     private final String peerSite;
 
@@ -90,7 +90,7 @@ public final class CheckpointDecoder {
                     generation.containsCounters(generation.getSite())
                             && generation.getCountersCount() <= MAX_SITE_COUNT,
                     "generation");
-            generations.add(Generation.fromProto(generation));
+            generations.add(CheckpointVersion.fromProto(generation));
         }
     }
 

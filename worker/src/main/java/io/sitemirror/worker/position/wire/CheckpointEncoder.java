@@ -4,7 +4,7 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointCell;
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.proto.CheckpointUpdate;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -33,7 +33,7 @@ public final class CheckpointEncoder {
 
     private final Map<String, SentGroup> groups = new HashMap<>();
     private final Map<TopicKey, Integer> topics = new HashMap<>();
-    private final Map<Generation, Integer> generations = new HashMap<>();
+    private final Map<CheckpointVersion, Integer> generations = new HashMap<>();
     private CheckpointUpdate.Builder update = CheckpointUpdate.newBuilder().setReset(true);
     private DeltaColumns columns = new DeltaColumns();
     private int textLength;
@@ -95,7 +95,7 @@ public final class CheckpointEncoder {
     }
 
     private void addDetails(int groupIndex, int topicIndex, int partition, Checkpoint checkpoint) {
-        int generationIndex = generations.computeIfAbsent(checkpoint.generation(), generation -> {
+        int generationIndex = generations.computeIfAbsent(checkpoint.version(), generation -> {
             update.addGenerations(generation.toProto());
             return generations.size();
         });

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.CheckpointUpdate;
 import java.io.IOException;
@@ -89,11 +89,11 @@ class CheckpointCodecTest {
 
     private CheckpointDecoder.Row addRandomRow(CheckpointEncoder target) {
         int variant = random.nextInt(4) == 0 ? random.nextInt(3) : 0;
-        Generation generation = new Generation(
+        CheckpointVersion generation = new CheckpointVersion(
                 "north",
                 Map.of("north", 5L + variant, "east", 2L),
                 variant,
-                List.of(Generation.Kind.values()).get(variant));
+                List.of(CheckpointVersion.Kind.values()).get(variant));
         Checkpoint checkpoint = new Checkpoint(
                 generation,
                 new OriginPosition(

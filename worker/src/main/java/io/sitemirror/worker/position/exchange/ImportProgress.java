@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.exchange;
 
 import java.util.Collections;
 import java.util.Map;
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Tracks checkpoint age without comparing the clocks of two sites. Each map holds, by source site, the local monotonic
  * time before which all of that site's commits have reached one stage of a shard.
  */
-final class ImportProgress {
+public final class ImportProgress {
     private Map<String, Long> received = Map.of();
     private Map<String, Long> awaitingMarker = Map.of();
     private Map<String, Long> merged = Map.of();
@@ -20,19 +20,19 @@ final class ImportProgress {
     /** The evaluation count at which everything in {@link #queued} is planned. */
     private long queueEndCount;
 
-    void setReceived(Map<String, Long> nanosBySource) {
+    public void setReceived(Map<String, Long> nanosBySource) {
         received = nanosBySource;
     }
 
     /** Returns the age of the oldest complete import from {@code sourceCount} sites, or the maximum if one has none. */
-    long getMaxSilenceMs(int sourceCount, long nowNanos) {
+    public long getMaxSilenceMs(int sourceCount, long nowNanos) {
         return received.isEmpty() || received.size() < sourceCount
                 ? Long.MAX_VALUE
                 : TimeUnit.NANOSECONDS.toMillis(nowNanos - Collections.min(received.values()));
     }
 
     /** Records that the received checkpoints were merged or, unless {@code allMerged}, wait for the next marker. */
-    void mergeReceived(boolean allMerged) {
+    public void mergeReceived(boolean allMerged) {
         awaitingMarker = received;
         if (allMerged) {
             merged = received;
@@ -45,7 +45,7 @@ final class ImportProgress {
      * @param evaluationCount the number of positions that have ever left the translation queue
      * @param queuedCount the number that remain in it
      */
-    void beginTransaction(long evaluationCount, int queuedCount) {
+    public void beginTransaction(long evaluationCount, int queuedCount) {
         planned = translated;
         if (queuedCount == 0 || evaluationCount >= queueEndCount) {
             planned = queuedCount == 0 ? merged : queued;
@@ -54,7 +54,7 @@ final class ImportProgress {
         }
     }
 
-    void finishTransaction(boolean committed) {
+    public void finishTransaction(boolean committed) {
         merged = awaitingMarker;
         if (committed) {
             translated = planned;
@@ -67,7 +67,7 @@ final class ImportProgress {
 
     /** Returns null until the whole state of {@code source} has been translated once. */
     @Nullable
-    Long getTranslatedNanos(String source) {
+    public Long getTranslatedNanos(String source) {
         return translated.get(source);
     }
 }

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.state;
 
 import io.sitemirror.worker.kafka.PartitionMaps;
 import java.util.ArrayList;
@@ -8,12 +8,12 @@ import java.util.Objects;
 import org.apache.kafka.common.TopicPartition;
 
 /** The positions of all of a worker's shards that got a null or clamped result from the offset translator. */
-final class WaitingPositions {
+public final class WaitingPositions {
     private record Waiter(ShardState state, PositionState position) {}
 
     private final Map<TopicPartition, List<Waiter>> waiters = PartitionMaps.createMap();
 
-    void addPosition(ShardState state, PositionState position) {
+    public void addPosition(ShardState state, PositionState position) {
         if (!position.waiting) {
             position.waiting = true;
             waiters.computeIfAbsent(position.partition, unused -> new ArrayList<>(4))
@@ -22,18 +22,18 @@ final class WaitingPositions {
     }
 
     /** Returns the positions in {@code partition} to their shards' queues. */
-    void resumePositions(TopicPartition partition) {
+    public void resumePositions(TopicPartition partition) {
         for (Waiter waiter : Objects.requireNonNullElse(waiters.remove(partition), List.<Waiter>of())) {
             waiter.position().waiting = false;
             waiter.state().resumePosition(waiter.position());
         }
     }
 
-    void removeShard(ShardState state) {
+    public void removeShard(ShardState state) {
         state.getPartitions().forEach(partition -> removeWaiters(state, partition));
     }
 
-    void removeWaiters(ShardState state, TopicPartition partition) {
+    public void removeWaiters(ShardState state, TopicPartition partition) {
         waiters.computeIfPresent(partition, (key, partitionWaiters) -> {
             partitionWaiters.removeIf(waiter -> waiter.state().equals(state));
             return partitionWaiters.isEmpty() ? null : partitionWaiters;

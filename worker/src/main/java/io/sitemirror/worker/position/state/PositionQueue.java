@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.state;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A FIFO queue without duplicates. Membership is a bit in the position, so adding one needs no hashing or allocation. */
-final class PositionQueue {
+public final class PositionQueue {
     /** A shard has one queue for each purpose. */
-    enum Purpose {
+    public enum Purpose {
         CONVERT,
         EXPORT,
         TRANSLATE,
@@ -22,58 +22,58 @@ final class PositionQueue {
     private final int mask;
 
     @SuppressWarnings("EnumOrdinal") // The mask is neither stored nor sent.
-    PositionQueue(Purpose purpose) {
+    public PositionQueue(Purpose purpose) {
         mask = 1 << purpose.ordinal();
     }
 
-    void add(PositionState position) {
+    public void add(PositionState position) {
         if (!contains(position)) {
             position.queueMask |= mask;
             positions.add(position);
         }
     }
 
-    void addAll(Collection<PositionState> addedPositions) {
+    public void addAll(Collection<PositionState> addedPositions) {
         for (PositionState position : addedPositions) {
             add(position);
         }
     }
 
     /** Adds or moves {@code firstPositions} to the head of the queue. */
-    void prependAll(List<PositionState> firstPositions) {
+    public void prependAll(List<PositionState> firstPositions) {
         List<PositionState> otherPositions = drain();
         addAll(firstPositions);
         addAll(otherPositions);
     }
 
-    boolean contains(PositionState position) {
+    public boolean contains(PositionState position) {
         return (position.queueMask & mask) != 0;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return positions.isEmpty();
     }
 
-    int size() {
+    public int size() {
         return positions.size();
     }
 
-    Stream<PositionState> stream() {
+    public Stream<PositionState> stream() {
         return positions.stream();
     }
 
-    PositionState getFirst() {
+    public PositionState getFirst() {
         return positions.getFirst();
     }
 
-    PositionState removeFirst() {
+    public PositionState removeFirst() {
         PositionState position = positions.removeFirst();
         position.queueMask &= ~mask;
         return position;
     }
 
     /** Removes and returns all positions. */
-    List<PositionState> drain() {
+    public List<PositionState> drain() {
         List<PositionState> drainedPositions = new ArrayList<>(size());
         while (!isEmpty()) {
             drainedPositions.add(removeFirst());

@@ -1,5 +1,7 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.exchange;
 
+import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.PositionState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -11,7 +13,7 @@ import java.util.Map;
  * Delays a group's changed positions until the rest of its commit is converted. Conversions end at different times, and
  * each part that is exported by itself can cost every target another TxnOffsetCommit request.
  */
-final class ExportBatcher {
+public final class ExportBatcher {
     private static final long MAX_DELAY_NANOS = Duration.ofMillis(450).toNanos();
 
     private record Batch(GroupState group, long deadlineNanos, List<PositionState> positions) {}
@@ -19,7 +21,7 @@ final class ExportBatcher {
     private final Map<GroupState, Batch> batches = new LinkedHashMap<>();
 
     /** Adds {@code changedPositions}, then removes and returns the positions that are due. */
-    List<PositionState> takeDuePositions(List<PositionState> changedPositions, long nowNanos) {
+    public List<PositionState> takeDuePositions(List<PositionState> changedPositions, long nowNanos) {
         for (PositionState position : changedPositions) {
             batches.computeIfAbsent(
                             position.group, group -> new Batch(group, nowNanos + MAX_DELAY_NANOS, new ArrayList<>()))

@@ -12,36 +12,37 @@ import org.jspecify.annotations.Nullable;
  * @param winners generations of one kind. A site takes the lowest unless {@link #keepsOwnCommit}
  * @param independent whether several sites consume the partition independently, even if an owner is configured
  */
-public record Selection(List<Generation> winners, boolean independent) {
+public record MergeResult(List<CheckpointVersion> winners, boolean independent) {
     /**
      * Selects among at most one generation per site.
      *
      * @param owner the site that the configuration prefers in a conflict
      */
-    public static Selection of(List<Generation> generations, @Nullable String owner) {
+    public static MergeResult of(List<CheckpointVersion> generations, @Nullable String owner) {
         if (generations.size() <= 1) {
-            return new Selection(generations, false);
+            return new MergeResult(generations, false);
         }
-        List<Generation> latest = findLatest(generations);
-        if (latest.stream().anyMatch(generation -> generation.overrideCount() >= Generation.CONFLICT_OVERRIDE_COUNT)) {
-            List<Generation> overridden = findOverridden(generations, latest);
-            List<Generation> participants = generations.stream()
-                    .filter(generation -> generation.kind() == Generation.Kind.COMMIT
+        List<CheckpointVersion> latest = findLatest(generations);
+        if (latest.stream()
+                .anyMatch(generation -> generation.overrideCount() >= CheckpointVersion.CONFLICT_OVERRIDE_COUNT)) {
+            List<CheckpointVersion> overridden = findOverridden(generations, latest);
+            List<CheckpointVersion> participants = generations.stream()
+                    .filter(generation -> generation.kind() == CheckpointVersion.Kind.COMMIT
                             && (generation.overrideCount() > 0
                                     || latest.contains(generation)
                                     || overridden.contains(generation)))
                     .toList();
-            List<Generation> preferred = participants.stream()
+            List<CheckpointVersion> preferred = participants.stream()
                     .filter(generation -> generation.site().equals(owner))
                     .toList();
             if (!participants.isEmpty()) {
-                return new Selection(preferred.isEmpty() ? participants : preferred, participants.size() > 1);
+                return new MergeResult(preferred.isEmpty() ? participants : preferred, participants.size() > 1);
             }
         }
-        Generation.Kind kind =
-                Collections.min(latest, Comparator.comparing(Generation::kind)).kind();
+        CheckpointVersion.Kind kind = Collections.min(latest, Comparator.comparing(CheckpointVersion::kind))
+                .kind();
         latest.removeIf(generation -> generation.kind() != kind);
-        return new Selection(latest, false);
+        return new MergeResult(latest, false);
     }
 
     /**
@@ -50,45 +51,47 @@ public record Selection(List<Generation> winners, boolean independent) {
      * @param imported whether the replaced offset was a translation
      * @param rewind whether the replaced offset was higher or absent
      */
-    public static Generation assignGeneration(
-            List<Generation> generations,
+    public static CheckpointVersion assignGeneration(
+            List<CheckpointVersion> generations,
             String site,
             @Nullable String owner,
             boolean imported,
             boolean rewind,
             long timeMs) {
-        Generation own = null;
-        for (Generation generation : generations) {
-            if (generation.site().equals(site) && generation.kind() == Generation.Kind.COMMIT) {
+        CheckpointVersion own = null;
+        for (CheckpointVersion generation : generations) {
+            if (generation.site().equals(site) && generation.kind() == CheckpointVersion.Kind.COMMIT) {
                 own = generation;
             }
         }
-        Selection selection = of(generations, owner);
+        MergeResult selection = of(generations, owner);
         if (own == null || imported) {
-            int overrideCount = selection.isConflict() ? Generation.CONFLICT_OVERRIDE_COUNT : 0;
-            return Generation.createAfter(generations, site, overrideCount, Generation.Kind.COMMIT, timeMs);
+            int overrideCount = selection.isConflict() ? CheckpointVersion.CONFLICT_OVERRIDE_COUNT : 0;
+            return CheckpointVersion.createAfter(
+                    generations, site, overrideCount, CheckpointVersion.Kind.COMMIT, timeMs);
         }
         boolean hasConcurrentGeneration = false;
         int overrideCount = -1;
-        for (Generation other : generations) {
+        for (CheckpointVersion other : generations) {
             if (!other.site().equals(site) && !own.supersedes(other)) {
                 hasConcurrentGeneration = true;
-                if (other.kind() == Generation.Kind.COMMIT) {
+                if (other.kind() == CheckpointVersion.Kind.COMMIT) {
                     overrideCount = Math.max(
-                            overrideCount, Math.min(other.overrideCount() + 1, Generation.CONFLICT_OVERRIDE_COUNT));
+                            overrideCount,
+                            Math.min(other.overrideCount() + 1, CheckpointVersion.CONFLICT_OVERRIDE_COUNT));
                 }
             }
         }
         // The sites in a conflict stop superseding each other, so that their commits remain offset deltas.
-        boolean frozen = selection.independent && own.overrideCount() >= Generation.CONFLICT_OVERRIDE_COUNT;
+        boolean frozen = selection.independent && own.overrideCount() >= CheckpointVersion.CONFLICT_OVERRIDE_COUNT;
         if (!rewind && (frozen || !hasConcurrentGeneration)) {
             return own;
         }
-        return Generation.createAfter(
+        return CheckpointVersion.createAfter(
                 generations,
                 site,
                 overrideCount < 0 ? own.overrideCount() : overrideCount,
-                Generation.Kind.COMMIT,
+                CheckpointVersion.Kind.COMMIT,
                 timeMs);
     }
 
@@ -97,12 +100,14 @@ public record Selection(List<Generation> winners, boolean independent) {
     }
 
     /** Returns the winners' kind, which is {@code RETIRED} if there are none. */
-    public Generation.Kind getKind() {
-        return winners.isEmpty() ? Generation.Kind.RETIRED : winners.get(0).kind();
+    public CheckpointVersion.Kind getKind() {
+        return winners.isEmpty()
+                ? CheckpointVersion.Kind.RETIRED
+                : winners.get(0).kind();
     }
 
     public boolean includesSite(String site) {
-        for (Generation winner : winners) {
+        for (CheckpointVersion winner : winners) {
             if (winner.site().equals(site)) {
                 return true;
             }
@@ -115,7 +120,7 @@ public record Selection(List<Generation> winners, boolean independent) {
      * the same moving group may contain a rewind; that of an independent consumer is irrelevant to this site.
      */
     public boolean keepsOwnCommit(String site) {
-        for (Generation own : winners) {
+        for (CheckpointVersion own : winners) {
             if (own.site().equals(site)) {
                 return independent
                         || winners.size() == 1
@@ -126,7 +131,8 @@ public record Selection(List<Generation> winners, boolean independent) {
     }
 
     /** Returns the direct predecessors of a single {@code latest} generation, if they have arrived. */
-    private static List<Generation> findOverridden(List<Generation> generations, List<Generation> latest) {
+    private static List<CheckpointVersion> findOverridden(
+            List<CheckpointVersion> generations, List<CheckpointVersion> latest) {
         return latest.size() == 1 && latest.get(0).hasAllAncestorsIn(generations)
                 ? findLatest(generations.stream()
                         .filter(generation -> !latest.contains(generation))
@@ -134,8 +140,8 @@ public record Selection(List<Generation> winners, boolean independent) {
                 : List.of();
     }
 
-    private static List<Generation> findLatest(List<Generation> generations) {
-        List<Generation> latest = new ArrayList<>(generations);
+    private static List<CheckpointVersion> findLatest(List<CheckpointVersion> generations) {
+        List<CheckpointVersion> latest = new ArrayList<>(generations);
         generations.forEach(generation -> latest.removeIf(generation::supersedes));
         // Only counters that were reused after a loss of state can form a cycle.
         return latest.isEmpty() ? new ArrayList<>(generations) : latest;

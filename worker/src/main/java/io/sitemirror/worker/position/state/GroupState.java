@@ -1,8 +1,8 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.state;
 
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.group.Subscription;
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
@@ -15,24 +15,24 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** What one site knows about a group. */
-final class GroupState {
-    final String name;
-    final Map<TopicPartition, PositionState> positions = PartitionMaps.createMap();
-    final Map<String, Subscription> subscriptions = new HashMap<>();
+public final class GroupState {
+    public final String name;
+    public final Map<TopicPartition, PositionState> positions = PartitionMaps.createMap();
+    public final Map<String, Subscription> subscriptions = new HashMap<>();
 
     /** The leader epoch of the last {@code __consumer_offsets} record that the group's own clients caused. */
-    int leaderEpoch = -1;
+    public int leaderEpoch = -1;
 
     /** When a local checkpoint last changed, or the group was loaded. */
-    long exportNanos;
+    public long exportNanos;
 
     /** The topics of the last subscription that had members. It is not stored once the group is empty. */
     private Set<String> lastSubscribedTopics = Set.of();
 
-    boolean included;
+    public boolean included;
 
     @Nullable
-    String owner;
+    public String owner;
 
     private @Nullable Set<String> subscribedTopics;
     private final Int2ObjectMap<PositionBlock> blocks = new Int2ObjectOpenHashMap<>(1);
@@ -40,39 +40,39 @@ final class GroupState {
     /** All blocks with a lower index are full. */
     private int firstFreeBlockIndex;
 
-    GroupState(String name, MirrorScope scope, long nowNanos) {
+    public GroupState(String name, MirrorScope scope, long nowNanos) {
         this.name = name;
         exportNanos = nowNanos;
         applyScope(scope);
     }
 
-    void applyScope(MirrorScope scope) {
+    public void applyScope(MirrorScope scope) {
         included = scope.includesGroup(name);
         owner = scope.findOwner(name);
     }
 
-    void addPosition(PositionState position, int blockIndex) {
+    public void addPosition(PositionState position, int blockIndex) {
         PositionBlock block = getBlock(blockIndex);
         block.positions.add(position);
         position.block = block;
         positions.put(position.partition, position);
     }
 
-    int findFreeBlockIndex() {
+    public int findFreeBlockIndex() {
         while (getBlock(firstFreeBlockIndex).positions.size() >= PositionBlock.MAX_POSITION_COUNT) {
             firstFreeBlockIndex++;
         }
         return firstFreeBlockIndex;
     }
 
-    void removePosition(PositionState position) {
+    public void removePosition(PositionState position) {
         Objects.requireNonNull(position.block).positions.remove(position);
         position.block = null;
         firstFreeBlockIndex = 0;
         positions.remove(position.partition);
     }
 
-    void setSubscription(String key, @Nullable Subscription subscription) {
+    public void setSubscription(String key, @Nullable Subscription subscription) {
         if (subscription == null) {
             subscriptions.remove(key);
         } else {
@@ -82,7 +82,7 @@ final class GroupState {
     }
 
     /** Returns the local topics that members subscribe to. */
-    Set<String> getSubscribedTopics() {
+    public Set<String> getSubscribedTopics() {
         if (subscribedTopics == null) {
             subscribedTopics = subscriptions.values().stream().anyMatch(Subscription::hasMembers)
                     ? subscriptions.values().stream()
@@ -94,23 +94,23 @@ final class GroupState {
         return subscribedTopics;
     }
 
-    Set<String> getTopicsToSeed() {
+    public Set<String> getTopicsToSeed() {
         return getSubscribedTopics().isEmpty() ? lastSubscribedTopics : getSubscribedTopics();
     }
 
     /** Returns whether a client is known to have joined or committed at this site. */
-    boolean hasLocalClients() {
+    public boolean hasLocalClients() {
         return leaderEpoch >= 0;
     }
 
-    boolean isShareGroup() {
+    public boolean isShareGroup() {
         return subscriptions.containsKey(Subscription.SHARE_GROUP_KEY);
     }
 
     /** Returns whether any site has a current commit of this group. */
-    boolean hasCommit() {
+    public boolean hasCommit() {
         return positions.values().stream()
-                .anyMatch(position -> position.selectGenerations().getKind() == Generation.Kind.COMMIT);
+                .anyMatch(position -> position.selectGenerations().getKind() == CheckpointVersion.Kind.COMMIT);
     }
 
     private PositionBlock getBlock(int index) {

@@ -1,13 +1,13 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.state;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.kafka.group.Subscription;
-import io.sitemirror.worker.position.PositionQueue.Purpose;
 import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.state.PositionQueue.Purpose;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,35 +21,35 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of one shard, the transitions of their positions, and the work that those transitions cause. */
-final class ShardState {
+public final class ShardState {
     /** Names one part of a group's subscription. */
-    record SubscriptionKey(GroupState group, String key) {}
+    public record SubscriptionKey(GroupState group, String key) {}
 
-    final Map<String, GroupState> groups = new LinkedHashMap<>();
-    final PositionQueue positionsToConvert = new PositionQueue(Purpose.CONVERT);
-    final PositionQueue positionsToExport = new PositionQueue(Purpose.EXPORT);
-    final PositionQueue positionsToTranslate = new PositionQueue(Purpose.TRANSLATE);
-    final PositionQueue clampedPositionsToStore = new PositionQueue(Purpose.STORE_CLAMPED);
-    final Set<PositionBlock> blocksToStore = new LinkedHashSet<>();
-    final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
-    final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
-    final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
+    public final Map<String, GroupState> groups = new LinkedHashMap<>();
+    public final PositionQueue positionsToConvert = new PositionQueue(Purpose.CONVERT);
+    public final PositionQueue positionsToExport = new PositionQueue(Purpose.EXPORT);
+    public final PositionQueue positionsToTranslate = new PositionQueue(Purpose.TRANSLATE);
+    public final PositionQueue clampedPositionsToStore = new PositionQueue(Purpose.STORE_CLAMPED);
+    public final Set<PositionBlock> blocksToStore = new LinkedHashSet<>();
+    public final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
+    public final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
+    public final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
     private final List<PositionState> generationsToStore = new ArrayList<>();
 
     private final Map<TopicPartition, List<PositionState>> positionsByPartition = PartitionMaps.createMap();
     private final Scheduler clock;
     private final WaitingPositions waitingPositions;
     private MirrorScope scope;
-    private @Nullable Generation lastGeneration;
+    private @Nullable CheckpointVersion lastGeneration;
 
-    ShardState(MirrorScope scope, Scheduler clock, WaitingPositions waitingPositions) {
+    public ShardState(MirrorScope scope, Scheduler clock, WaitingPositions waitingPositions) {
         this.waitingPositions = waitingPositions;
         this.scope = scope;
         this.clock = clock;
     }
 
     /** Removes and returns all elements, in time proportional to their number and not to the set's capacity. */
-    static <T> List<T> drainQueue(Set<T> queue) {
+    public static <T> List<T> drainQueue(Set<T> queue) {
         if (queue.isEmpty()) {
             return List.of();
         }
@@ -58,18 +58,18 @@ final class ShardState {
         return elements;
     }
 
-    MirrorScope getScope() {
+    public MirrorScope getScope() {
         return scope;
     }
 
     /** Ends the replay of a takeover, and evaluates every position. */
-    void finishReplay() {
+    public void finishReplay() {
         groups.values().forEach(group -> group.positions.values().forEach(PositionState::finishReplay));
         setScope(scope);
     }
 
     /** Applies {@code newScope} and evaluates every position again. */
-    void setScope(MirrorScope newScope) {
+    public void setScope(MirrorScope newScope) {
         scope = newScope;
         for (GroupState group : groups.values()) {
             group.applyScope(scope);
@@ -81,7 +81,7 @@ final class ShardState {
     }
 
     /** Applies {@code newScope} and evaluates the positions that it can affect. */
-    void changeScope(MirrorScope newScope) {
+    public void changeScope(MirrorScope newScope) {
         if (!newScope.groups().equals(scope.groups())
                 || !newScope.configuredSites().equals(scope.configuredSites())) {
             setScope(newScope);
@@ -103,17 +103,17 @@ final class ShardState {
         });
     }
 
-    GroupState getOrCreateGroup(String name) {
+    public GroupState getOrCreateGroup(String name) {
         return groups.computeIfAbsent(name, unused -> new GroupState(name, scope, clock.getNanoTime()));
     }
 
-    PositionState getOrCreatePosition(String groupName, TopicPartition partition) {
+    public PositionState getOrCreatePosition(String groupName, TopicPartition partition) {
         GroupState group = getOrCreateGroup(groupName);
         PositionState position = group.positions.get(partition);
         return position == null ? createPosition(group, partition, group.findFreeBlockIndex()) : position;
     }
 
-    PositionState createPosition(GroupState group, TopicPartition partition, int blockIndex) {
+    public PositionState createPosition(GroupState group, TopicPartition partition, int blockIndex) {
         PositionState position = new PositionState(group, PartitionMaps.internPartition(partition));
         group.addPosition(position, blockIndex);
         positionsByPartition
@@ -122,15 +122,15 @@ final class ShardState {
         return position;
     }
 
-    Set<TopicPartition> getPartitions() {
+    public Set<TopicPartition> getPartitions() {
         return positionsByPartition.keySet();
     }
 
-    List<PositionState> getPositions(TopicPartition partition) {
+    public List<PositionState> getPositions(TopicPartition partition) {
         return positionsByPartition.getOrDefault(partition, List.of());
     }
 
-    void removePosition(PositionState position) {
+    public void removePosition(PositionState position) {
         setUnclamped(position, null);
         position.clearCheckpoints();
         markChanged(position);
@@ -145,16 +145,16 @@ final class ShardState {
     }
 
     /** Deleting a topic deletes its offsets, so a position without one may belong to a new incarnation. */
-    void requestTopicCheck(PositionState position) {
+    public void requestTopicCheck(PositionState position) {
         position.topicCheckNanos = clock.getNanoTime();
     }
 
     /** Suspends a position until the offset translator reports a change of its partition. */
-    void suspendPosition(PositionState position) {
+    public void suspendPosition(PositionState position) {
         waitingPositions.addPosition(this, position);
     }
 
-    void resumePosition(PositionState position) {
+    public void resumePosition(PositionState position) {
         if (position.clamped && position.unconvertedCommit == null) {
             clampedAdvances.addPosition(position, clock.getNanoTime());
         } else {
@@ -162,17 +162,17 @@ final class ShardState {
         }
     }
 
-    void close() {
+    public void close() {
         waitingPositions.removeShard(this);
     }
 
-    void requestStore(PositionState position) {
+    public void requestStore(PositionState position) {
         if (position.block != null) {
             blocksToStore.add(position.block);
         }
     }
 
-    void requestEvaluation(PositionState position) {
+    public void requestEvaluation(PositionState position) {
         positionsToTranslate.add(position);
         if (position.unconvertedCommit != null) {
             positionsToConvert.add(position);
@@ -180,7 +180,7 @@ final class ShardState {
     }
 
     /** Records what the broker holds, without treating it as the application's progress. */
-    void setCommittedOffset(PositionState position, long offset, String metadata, boolean imported) {
+    public void setCommittedOffset(PositionState position, long offset, String metadata, boolean imported) {
         storeCommittedOffset(position, offset, metadata, imported);
         requestEvaluation(position);
     }
@@ -200,7 +200,7 @@ final class ShardState {
     }
 
     /** Applies a commit of the translator. Evaluating it again would advance a clamped position in every transaction. */
-    void applyTranslation(PositionState position, GroupRecord.OffsetCommit commit) {
+    public void applyTranslation(PositionState position, GroupRecord.OffsetCommit commit) {
         position.displaced |= position.hasOwnCommit() && position.isSubscribed();
         position.refreshDue = false;
         position.discardUnconvertedCommits();
@@ -208,7 +208,7 @@ final class ShardState {
     }
 
     /** Applies the expiry or deletion of the committed offset. A translation is then committed again. */
-    void applyRemoval(PositionState position) {
+    public void applyRemoval(PositionState position) {
         if (position.hasOwnCommit() || position.selectGenerations().includesSite(scope.site())) {
             retireLocalCheckpoint(position);
         }
@@ -218,7 +218,7 @@ final class ShardState {
         setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
     }
 
-    void applySubscription(GroupState group, String key, @Nullable Subscription subscription) {
+    public void applySubscription(GroupState group, String key, @Nullable Subscription subscription) {
         group.setSubscription(key, subscription);
         subscriptionsToStore.add(new SubscriptionKey(group, key));
         groupsToSeed.add(group);
@@ -234,7 +234,7 @@ final class ShardState {
     }
 
     /** Replaces the checkpoint of another site. */
-    void mergeCheckpoint(PositionState position, Checkpoint checkpoint) {
+    public void mergeCheckpoint(PositionState position, Checkpoint checkpoint) {
         Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
         if (checkpoint.equals(previous)) {
             return;
@@ -242,7 +242,7 @@ final class ShardState {
         if (position.committedOffset == PositionState.NO_OFFSET && position.topicCheckNanos == null) {
             requestTopicCheck(position);
         }
-        if (previous == null || !previous.generation().equals(checkpoint.generation())) {
+        if (previous == null || !previous.version().equals(checkpoint.version())) {
             // A new generation may be a rewind.
             setUnclamped(position, null);
         }
@@ -251,7 +251,7 @@ final class ShardState {
         markChanged(position);
     }
 
-    void setLocalCheckpoint(PositionState position, Checkpoint checkpoint) {
+    public void setLocalCheckpoint(PositionState position, Checkpoint checkpoint) {
         position.putCheckpoint(checkpoint);
         position.localCheckpointOutdated = false;
         position.group.exportNanos = clock.getNanoTime();
@@ -260,23 +260,23 @@ final class ShardState {
         positionsToTranslate.add(position);
     }
 
-    void retireLocalCheckpoint(PositionState position) {
+    public void retireLocalCheckpoint(PositionState position) {
         position.discardUnconvertedCommits();
         Checkpoint local = position.findCheckpoint(scope.site());
-        if (local != null && local.generation().kind() != Generation.Kind.RETIRED) {
+        if (local != null && local.version().kind() != CheckpointVersion.Kind.RETIRED) {
             setLocalCheckpoint(position, local.toRetired());
         }
     }
 
     /** Makes the committed offset this site's checkpoint, because it is in use here and its source cannot supply it. */
-    void adoptCommittedOffset(PositionState position) {
+    public void adoptCommittedOffset(PositionState position) {
         String metadata = position.getCheckpoints().stream()
                 .map(Checkpoint::metadata)
                 .filter(text -> text.hashCode() == position.metadataHash)
                 .findFirst()
                 .orElse("");
         position.unconvertedCommit = new PositionState.LocalCommit(
-                createGeneration(position, Generation.Kind.COMMIT),
+                createGeneration(position, CheckpointVersion.Kind.COMMIT),
                 position.committedOffset,
                 OriginPosition.UNKNOWN_EPOCH,
                 metadata);
@@ -284,7 +284,7 @@ final class ShardState {
     }
 
     /** Ends a conflict: the position that this site holds, its own or the lowest, supersedes all others. */
-    void resolveConflict(PositionState position) {
+    public void resolveConflict(PositionState position) {
         Checkpoint current = position.findCheckpoint(position.source);
         if (current != null
                 && position.unconvertedCommit == null
@@ -292,7 +292,7 @@ final class ShardState {
             setLocalCheckpoint(
                     position,
                     new Checkpoint(
-                            createGeneration(position, Generation.Kind.COMMIT),
+                            createGeneration(position, CheckpointVersion.Kind.COMMIT),
                             current.position(),
                             current.metadata()));
         }
@@ -302,17 +302,17 @@ final class ShardState {
      * Returns a generation that no commit caused. If it were exported and then lost, a site that received it would keep
      * it, and the others would never supersede it. A lost seed is harmless, because any commit takes precedence.
      */
-    Generation createGeneration(PositionState position, Generation.Kind kind) {
-        if (kind == Generation.Kind.COMMIT) {
+    public CheckpointVersion createGeneration(PositionState position, CheckpointVersion.Kind kind) {
+        if (kind == CheckpointVersion.Kind.COMMIT) {
             position.unstoredGenerationCount++;
             generationsToStore.add(position);
         }
-        return internGeneration(
-                Generation.createAfter(position.getGenerations(), scope.site(), 0, kind, clock.getCurrentTimeMillis()));
+        return internGeneration(CheckpointVersion.createAfter(
+                position.getGenerations(), scope.site(), 0, kind, clock.getCurrentTimeMillis()));
     }
 
     /** The positions of one commit get equal generations, which then share an instance. */
-    Generation internGeneration(Generation generation) {
+    public CheckpointVersion internGeneration(CheckpointVersion generation) {
         if (lastGeneration == null || !lastGeneration.equals(generation)) {
             lastGeneration = generation;
         }
@@ -320,7 +320,7 @@ final class ShardState {
     }
 
     /** Returns the task that exports the generations created so far, to be run once they are stored. */
-    Runnable takeGenerationExportTask() {
+    public Runnable takeGenerationExportTask() {
         List<PositionState> positions = List.copyOf(generationsToStore);
         generationsToStore.clear();
         return () -> {
@@ -329,7 +329,7 @@ final class ShardState {
         };
     }
 
-    void setUnclamped(PositionState position, @Nullable OriginPosition unclamped) {
+    public void setUnclamped(PositionState position, @Nullable OriginPosition unclamped) {
         if (!Objects.equals(position.unclamped, unclamped)) {
             position.unclamped = unclamped;
             requestStore(position);

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.state;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.GroupOwner;
@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * @param topics origin topics and copies, by local name
  * @param unadoptedCopies the copies that another replicator may still write
  */
-record MirrorScope(
+public record MirrorScope(
         String site,
         Set<String> configuredSites,
         GroupsConfig groups,
         Map<String, Topic> topics,
         Set<String> unadoptedCopies) {
     /** A local topic. Positions in it are sent only to the sites in {@code targets}. */
-    record Topic(
+    public record Topic(
             String originSite,
             String originName,
             Uuid originId,
@@ -37,7 +37,7 @@ record MirrorScope(
             int partitionCount,
             Set<String> targets) {}
 
-    static MirrorScope of(String site, MirrorConfig config, TopicCatalog catalog) {
+    public static MirrorScope of(String site, MirrorConfig config, TopicCatalog catalog) {
         Map<String, Topic> topics = new HashMap<>();
         catalog.exportedTopics()
                 .forEach((name, topic) -> topics.put(
@@ -72,28 +72,28 @@ record MirrorScope(
     }
 
     /** Returns the local names of the topics that were added, changed or removed since {@code previous}. */
-    Set<String> findChangedTopics(MirrorScope previous) {
+    public Set<String> findChangedTopics(MirrorScope previous) {
         return Stream.concat(topics.keySet().stream(), previous.topics.keySet().stream())
                 .filter(name -> !Objects.equals(topics.get(name), previous.topics.get(name)))
                 .collect(Collectors.toSet());
     }
 
-    boolean includesGroup(String group) {
+    public boolean includesGroup(String group) {
         return !group.startsWith(TopicNames.INTERNAL_PREFIX) && groups.isIncluded(group);
     }
 
-    boolean includesPartition(TopicPartition partition) {
+    public boolean includesPartition(TopicPartition partition) {
         Topic topic = topics.get(partition.topic());
         return topic != null && partition.partition() < topic.partitionCount();
     }
 
-    boolean isOrigin(TopicPartition partition) {
+    public boolean isOrigin(TopicPartition partition) {
         Topic topic = topics.get(partition.topic());
         return topic != null && topic.originSite().equals(site);
     }
 
     @Nullable
-    String findOwner(String group) {
+    public String findOwner(String group) {
         return groups.owners().stream()
                 .filter(owner -> owner.pattern().matches(group))
                 .map(GroupOwner::site)
@@ -103,7 +103,7 @@ record MirrorScope(
 
     /** Returns the origin of a local partition, or null if its positions are not exported to {@code target}. */
     @Nullable
-    OriginPartition findExportedOrigin(TopicPartition partition, String target) {
+    public OriginPartition findExportedOrigin(TopicPartition partition, String target) {
         Topic topic = topics.get(partition.topic());
         return topic == null || !topic.targets().contains(target)
                 ? null
@@ -111,7 +111,7 @@ record MirrorScope(
     }
 
     /** Returns whether {@code target} may learn of {@code group}. The topics of a share group are unknown. */
-    boolean exportsGroup(GroupState group, String target) {
+    public boolean exportsGroup(GroupState group, String target) {
         Stream<String> names = group.isShareGroup()
                 ? topics.keySet().stream()
                 : group.positions.keySet().stream().map(TopicPartition::topic);

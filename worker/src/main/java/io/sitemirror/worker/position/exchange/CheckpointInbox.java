@@ -1,6 +1,9 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.exchange;
 
+import io.sitemirror.worker.position.commit.TranslationPlanner;
 import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.ShardState;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -16,7 +19,7 @@ import org.apache.kafka.common.TopicPartition;
  * generation does not affect the order of commits and needs no marker. Nor does a first checkpoint of a group that has
  * never run at this site: a consumer that finds no position skips records.
  */
-final class CheckpointInbox {
+public final class CheckpointInbox {
     private record Key(PositionState position, String site) {}
 
     private record Relayed(PositionState position, Checkpoint checkpoint) {}
@@ -29,12 +32,12 @@ final class CheckpointInbox {
     private Map<Key, Checkpoint> awaitingMarker = new LinkedHashMap<>();
     private boolean lookupStarted;
 
-    CheckpointInbox(ShardState state, TranslationPlanner planner) {
+    public CheckpointInbox(ShardState state, TranslationPlanner planner) {
         this.state = state;
         this.planner = planner;
     }
 
-    void addCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
+    public void addCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
         PositionState position = state.getOrCreatePosition(groupName, partition);
         if (position.unmergedCheckpointCount == 0 && (isAdvance(position, checkpoint) || isUnknown(position))) {
             mergeCheckpoint(position, checkpoint);
@@ -44,7 +47,7 @@ final class CheckpointInbox {
     }
 
     /** Adds a checkpoint that another site than its source has sent. It always waits for a marker. */
-    void addRelayedCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
+    public void addRelayedCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
         PositionState position = state.getOrCreatePosition(groupName, partition);
         if (CheckpointRelay.isNewer(state.getScope(), position, checkpoint)) {
             relayed.add(new Relayed(position, checkpoint));
@@ -52,7 +55,7 @@ final class CheckpointInbox {
     }
 
     /** Queues the new generations for the next marker, and merges the advances that arrived behind them. */
-    void queueGenerations() {
+    public void queueGenerations() {
         received.forEach((key, checkpoint) -> {
             if (isAdvance(key.position(), checkpoint)) {
                 key.position().unmergedCheckpointCount--;
@@ -66,18 +69,18 @@ final class CheckpointInbox {
     }
 
     /** Returns whether a translation has begun to wait for a lookup since the last call. */
-    boolean takeLookupStarted() {
+    public boolean takeLookupStarted() {
         boolean started = lookupStarted;
         lookupStarted = false;
         return started;
     }
 
-    boolean needsMarker() {
+    public boolean needsMarker() {
         return !awaitingMarker.isEmpty() || !relayedAwaitingMarker.isEmpty();
     }
 
     /** Merges the queued generations. The caller has read a marker that it requested after {@link #queueGenerations}. */
-    void mergeGenerations() {
+    public void mergeGenerations() {
         awaitingMarker.forEach((key, checkpoint) -> {
             key.position().unmergedCheckpointCount--;
             // The sweep may have removed the position since the checkpoint arrived.
@@ -97,7 +100,7 @@ final class CheckpointInbox {
 
     private static boolean isAdvance(PositionState position, Checkpoint checkpoint) {
         Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
-        return previous != null && Objects.equals(previous.generation(), checkpoint.generation());
+        return previous != null && Objects.equals(previous.version(), checkpoint.version());
     }
 
     private static boolean isUnknown(PositionState position) {

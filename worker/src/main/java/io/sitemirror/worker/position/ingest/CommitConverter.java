@@ -1,16 +1,20 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.ingest;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.ShardState;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Turns local commits into checkpoints in origin coordinates, and seeds partitions that have no commit. */
-final class CommitConverter {
+public final class CommitConverter {
     /**
      * A group that lacks commits in more partitions of a topic than this, and in more than half of them, is taken to read
      * only a part of the topic. A seed costs as much as a position; see journal/position-speed.md.
@@ -20,13 +24,13 @@ final class CommitConverter {
     private final ShardState state;
     private final OffsetTranslator offsets;
 
-    CommitConverter(ShardState state, OffsetTranslator offsets) {
+    public CommitConverter(ShardState state, OffsetTranslator offsets) {
         this.state = state;
         this.offsets = offsets;
     }
 
     /** Works off the queues. A commit that cannot be converted yet is queued again when its partition changes. */
-    void convertCommits() {
+    public void convertCommits() {
         for (PositionState position : state.positionsToConvert.drain()) {
             if (!position.group.included || !state.getScope().includesPartition(position.partition)) {
                 continue;
@@ -62,7 +66,7 @@ final class CommitConverter {
         if (position.unclamped != null && origin.offset() >= position.unclamped.offset()) {
             state.setUnclamped(position, null);
         }
-        state.setLocalCheckpoint(position, new Checkpoint(commit.generation(), origin, commit.metadata()));
+        state.setLocalCheckpoint(position, new Checkpoint(commit.version(), origin, commit.metadata()));
         return true;
     }
 
@@ -90,9 +94,10 @@ final class CommitConverter {
             PositionState position = state.getOrCreatePosition(group.name, new TopicPartition(name, index));
             if (position.committedOffset == PositionState.NO_OFFSET
                     && (subscribed || !position.hasCheckpoints())
-                    && position.selectGenerations().getKind() == Generation.Kind.RETIRED) {
+                    && position.selectGenerations().getKind() == CheckpointVersion.Kind.RETIRED) {
                 state.setLocalCheckpoint(
-                        position, new Checkpoint(state.createGeneration(position, Generation.Kind.SEED), start, ""));
+                        position,
+                        new Checkpoint(state.createGeneration(position, CheckpointVersion.Kind.SEED), start, ""));
             }
         }
     }

@@ -1,9 +1,13 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.ingest;
 
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.kafka.group.GroupRecordDecoder;
+import io.sitemirror.worker.position.state.CommitApplier;
+import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
@@ -23,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * transactional commit takes effect at its marker, and only if no later record has set the position. An open
  * transaction thus delays only its own positions, and applying a record twice has no effect.
  */
-final class OffsetsTail {
+public final class OffsetsTail {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetsTail.class);
     private static final long PENDING_MARKER_OFFSET = Long.MAX_VALUE;
 
@@ -47,7 +51,7 @@ final class OffsetsTail {
      * @param standbyId the same for the shard's other transactional ID
      * @param progress the commits that took effect before its read offset are in the checkpoints already
      */
-    OffsetsTail(
+    public OffsetsTail(
             ShardState state,
             Scheduler clock,
             long translatorId,
@@ -65,7 +69,7 @@ final class OffsetsTail {
     }
 
     /** Applies {@code batch}, which is {@code historical} if it was written before the shard was taken over. */
-    void applyBatch(LogBatch batch, boolean historical) {
+    public void applyBatch(LogBatch batch, boolean historical) {
         if (batch.isMarker()) {
             endTransaction(batch.producerId(), batch.kind() == LogBatch.Kind.COMMIT_MARKER, batch.baseOffset());
             return;
@@ -92,18 +96,18 @@ final class OffsetsTail {
     }
 
     /** Returns whether the translator's open transaction was seen to commit {@code position}. */
-    boolean hasOpenTranslation(PositionState position) {
+    public boolean hasOpenTranslation(PositionState position) {
         OpenTransaction transaction = openTransactions.get(translatorId);
         return transaction != null && transaction.commits().containsKey(position);
     }
 
     /** Applies the translator's open transaction ahead of its marker, so that the transaction can store the result. */
-    void applyOpenTranslations() {
+    public void applyOpenTranslations() {
         endTransaction(translatorId, true, PENDING_MARKER_OFFSET);
     }
 
     /** Returns where a successor must start reading if this tail has read up to {@code readOffset}. */
-    long getResumeOffset(long readOffset) {
+    public long getResumeOffset(long readOffset) {
         return openTransactions.values().stream()
                 .mapToLong(OpenTransaction::firstOffset)
                 .min()

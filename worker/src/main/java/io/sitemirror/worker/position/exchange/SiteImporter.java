@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.exchange;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -9,6 +9,7 @@ import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.ReconnectingConnection;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.position.PositionShard;
 import io.sitemirror.worker.position.wire.CheckpointDecoder;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.CheckpointRequest;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A source shard's checkpoints are accepted only from its assigned owner, and each change of owner or connection
  * starts with the full state, so a delayed update of a previous owner cannot replace a newer one.
  */
-final class SiteImporter {
+public final class SiteImporter {
     /** All commits before {@code completeNanos} have arrived for the local shards in {@code targets}. */
     private record Coverage(Map<Integer, PositionShard> targets, long completeNanos) {}
 
@@ -46,7 +47,7 @@ final class SiteImporter {
     private Map<Integer, PositionShard> targets = Map.of();
     private int targetShardCount = 1;
 
-    SiteImporter(Transport transport, Scheduler scheduler, String localSite, String sourceSite) {
+    public SiteImporter(Transport transport, Scheduler scheduler, String localSite, String sourceSite) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.localSite = localSite;
@@ -58,7 +59,7 @@ final class SiteImporter {
      *
      * @param newOwners the source's position owners
      */
-    void setEndpoints(List<WorkerInfo> newOwners, List<PositionShard> assignedShards) {
+    public void setEndpoints(List<WorkerInfo> newOwners, List<PositionShard> assignedShards) {
         Map<Integer, PositionShard> newTargets = assignedShards.stream()
                 .filter(PositionShard::isRunning)
                 .collect(Collectors.toMap(shard -> shard.id.index(), shard -> shard));
@@ -88,7 +89,7 @@ final class SiteImporter {
 
     /** Returns the time before which all commits of the source have reached {@code shard}, or null if there is none. */
     @Nullable
-    Long getReceivedNanos(PositionShard shard) {
+    public Long getReceivedNanos(PositionShard shard) {
         long receivedNanos = Long.MAX_VALUE;
         for (int index : getSourceShards(shard).toArray()) {
             Coverage coverage = coverageBySourceShard.get(index);
@@ -100,7 +101,7 @@ final class SiteImporter {
         return owners.isEmpty() ? null : receivedNanos;
     }
 
-    void close() {
+    public void close() {
         setEndpoints(List.of(), List.of());
     }
 

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.exchange;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -7,7 +7,11 @@ import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.position.PositionShard;
 import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.wire.CheckpointEncoder;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.CheckpointRequest;
@@ -30,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Serves this worker's checkpoints to one worker of another site. It queues changed positions, not their values, and
  * sends one update per poll, so memory is bounded and a slow link carries current state instead of history.
  */
-final class ExportSession implements ConnectionHandler {
+public final class ExportSession implements ConnectionHandler {
     private static final long MIN_UPDATE_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
     private static final long IDLE_UPDATE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -59,7 +63,7 @@ final class ExportSession implements ConnectionHandler {
     private long targetSilenceMs;
     private long updateNanos;
 
-    ExportSession(Connection connection, Scheduler clock, Runnable onSubscribed) {
+    public ExportSession(Connection connection, Scheduler clock, Runnable onSubscribed) {
         this.onSubscribed = onSubscribed;
         this.connection = connection;
         this.clock = clock;
@@ -84,16 +88,16 @@ final class ExportSession implements ConnectionHandler {
         closed = true;
     }
 
-    boolean isClosed() {
+    public boolean isClosed() {
         return closed;
     }
 
-    void close() {
+    public void close() {
         connection.close();
     }
 
     /** Queues {@code changedPositions}, or all positions if {@code shard} is new to this session. */
-    void queueChanges(PositionShard shard, List<PositionState> changedPositions) {
+    public void queueChanges(PositionShard shard, List<PositionState> changedPositions) {
         if (unsentPositions.containsKey(shard)) {
             updateForwardedSite(shard);
             queuePositions(
@@ -108,7 +112,7 @@ final class ExportSession implements ConnectionHandler {
     }
 
     /** Answers the pending poll if there are changes or the connection has been idle. */
-    void sendUpdateIfDue() {
+    public void sendUpdateIfDue() {
         unsentPositions.keySet().removeIf(shard -> !shard.isRunning());
         forwardedSites.keySet().retainAll(unsentPositions.keySet());
         long nowNanos = clock.getNanoTime();

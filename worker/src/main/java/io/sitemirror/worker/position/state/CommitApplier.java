@@ -1,17 +1,17 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.state;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.Generation;
-import io.sitemirror.worker.position.model.Selection;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
 import java.util.List;
 
 /** Applies the commits of applications and operators to a {@link ShardState}, and assigns their generations. */
-final class CommitApplier {
+public final class CommitApplier {
     private final ShardState state;
 
-    CommitApplier(ShardState state) {
+    public CommitApplier(ShardState state) {
         this.state = state;
     }
 
@@ -21,7 +21,7 @@ final class CommitApplier {
      * @param timestampMs the record's timestamp, so that a successor that replays it derives the same generation
      * @param timeMs when the commit counts as activity
      */
-    void applyCommit(PositionState position, GroupRecord.OffsetCommit commit, long timestampMs, long timeMs) {
+    public void applyCommit(PositionState position, GroupRecord.OffsetCommit commit, long timestampMs, long timeMs) {
         if (position.displaced) {
             // The members are alive and have not rebalanced, so they never read the translation.
             state.setUnclamped(position, null);
@@ -46,7 +46,8 @@ final class CommitApplier {
         }
         boolean rewind =
                 position.committedOffset == PositionState.NO_OFFSET || commit.offset() < position.committedOffset;
-        Generation generation = state.internGeneration(assignGeneration(position, rewind, conflict, timestampMs));
+        CheckpointVersion generation =
+                state.internGeneration(assignGeneration(position, rewind, conflict, timestampMs));
         if (rewind || commit.leaderEpoch() < 0) {
             // A reset has no leader epoch. One to a higher offset still rewinds a group whose position is clamped.
             state.setUnclamped(position, null);
@@ -91,21 +92,26 @@ final class CommitApplier {
 
     /** Returns whether another site committed while it knew of this site's generation, and no conflict is known. */
     private boolean isSuperseded(PositionState position) {
-        Selection selection = position.selectGenerations();
-        return selection.getKind() == Generation.Kind.COMMIT
+        MergeResult selection = position.selectGenerations();
+        return selection.getKind() == CheckpointVersion.Kind.COMMIT
                 && !selection.independent()
                 && !selection.includesSite(state.getScope().site());
     }
 
-    private Generation assignGeneration(PositionState position, boolean rewind, boolean conflict, long timestampMs) {
+    private CheckpointVersion assignGeneration(
+            PositionState position, boolean rewind, boolean conflict, long timestampMs) {
         MirrorScope scope = state.getScope();
         // Before an adoption, the commit may be another replicator's translation, which must supersede no other site.
         boolean unadopted = scope.unadoptedCopies().contains(position.partition.topic());
-        List<Generation> known = unadopted ? List.of() : position.getGenerations();
+        List<CheckpointVersion> known = unadopted ? List.of() : position.getGenerations();
         return conflict && !unadopted
-                ? Generation.createAfter(
-                        known, scope.site(), Generation.CONFLICT_OVERRIDE_COUNT, Generation.Kind.COMMIT, timestampMs)
-                : Selection.assignGeneration(
+                ? CheckpointVersion.createAfter(
+                        known,
+                        scope.site(),
+                        CheckpointVersion.CONFLICT_OVERRIDE_COUNT,
+                        CheckpointVersion.Kind.COMMIT,
+                        timestampMs)
+                : MergeResult.assignGeneration(
                         known, scope.site(), position.group.owner, position.imported, rewind, timestampMs);
     }
 
@@ -115,7 +121,7 @@ final class CommitApplier {
      */
     private boolean isRepetitionExported(PositionState position, GroupRecord.OffsetCommit commit) {
         return position.imported
-                ? position.selectGenerations().getKind() == Generation.Kind.SEED
+                ? position.selectGenerations().getKind() == CheckpointVersion.Kind.SEED
                 : commit.metadata().hashCode() != position.metadataHash
                         && position.selectGenerations()
                                 .includesSite(state.getScope().site());

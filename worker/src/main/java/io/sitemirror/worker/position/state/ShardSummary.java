@@ -1,7 +1,7 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.state;
 
-import io.sitemirror.worker.position.model.Generation;
-import io.sitemirror.worker.position.model.Selection;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -12,23 +12,23 @@ import java.util.Map;
 import org.apache.kafka.common.KafkaException;
 
 /** Maintains a shard's status figures and per-group problems as positions change state. */
-final class ShardSummary {
+public final class ShardSummary {
     private static final String CONFLICT = "position_conflict";
     private static final String RAISED = "position_below_log_start";
     private static final String REJECTED = "position_commit_rejected";
     private static final String SHARE_GROUP = "share_group_not_mirrored";
 
     /** The figures of one source site. The maps count positions by group. */
-    static final class SourceFigures {
-        final Map<GroupState, Integer> groups = new HashMap<>();
-        final Map<GroupState, Integer> conflictGroups = new HashMap<>();
+    public static final class SourceFigures {
+        public final Map<GroupState, Integer> groups = new HashMap<>();
+        public final Map<GroupState, Integer> conflictGroups = new HashMap<>();
 
         /** The positions that lack their translation, with the time since when, oldest first. */
-        final Map<PositionState, Long> pendingSinceNanos = new LinkedHashMap<>();
+        public final Map<PositionState, Long> pendingSinceNanos = new LinkedHashMap<>();
 
-        long clampedCount;
+        public long clampedCount;
 
-        long getOldestPendingNanos() {
+        public long getOldestPendingNanos() {
             return pendingSinceNanos.isEmpty()
                     ? Long.MAX_VALUE
                     : pendingSinceNanos.values().iterator().next();
@@ -40,19 +40,22 @@ final class ShardSummary {
     private final ProblemRegistry problems;
     private final Scheduler clock;
 
-    ShardSummary(ProblemRegistry problems, Scheduler clock) {
+    public ShardSummary(ProblemRegistry problems, Scheduler clock) {
         this.problems = problems;
         this.clock = clock;
     }
 
-    SourceFigures getFigures(String source) {
+    public SourceFigures getFigures(String source) {
         return sources.computeIfAbsent(source, unused -> new SourceFigures());
     }
 
-    void setState(PositionState position, TranslationState state, String source, Selection selection) {
+    public void setState(PositionState position, TranslationState state, String source, MergeResult selection) {
         changeState(position, state, source);
         List<String> sites = state != TranslationState.NONE && selection.isConflict()
-                ? selection.winners().stream().map(Generation::site).sorted().toList()
+                ? selection.winners().stream()
+                        .map(CheckpointVersion::site)
+                        .sorted()
+                        .toList()
                 : List.of();
         if (sites.equals(position.conflictSites)) {
             return;
@@ -70,11 +73,11 @@ final class ShardSummary {
         position.conflictSites = sites;
     }
 
-    void setPending(PositionState position) {
+    public void setPending(PositionState position) {
         changeState(position, TranslationState.PENDING, position.source);
     }
 
-    void reportRejection(PositionState position, String source, KafkaException error) {
+    public void reportRejection(PositionState position, String source, KafkaException error) {
         if (!getProblemGroups(REJECTED).containsKey(position.group)) {
             problems.report(
                     REJECTED,
@@ -85,7 +88,7 @@ final class ShardSummary {
         changeState(position, TranslationState.REJECTED, source);
     }
 
-    void checkGroupType(GroupState group) {
+    public void checkGroupType(GroupState group) {
         if (countProblem(
                 SHARE_GROUP,
                 group,
@@ -99,7 +102,7 @@ final class ShardSummary {
         }
     }
 
-    void clearProblems() {
+    public void clearProblems() {
         problemGroups.forEach((kind, groups) -> groups.keySet().forEach(group -> problems.clear(kind, group.name)));
     }
 

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * @param overrideCount how many generations in a row were started by a site that knew of another site's position and
  *     continued from its own instead
  */
-public record Generation(String site, Map<String, Long> counters, int overrideCount, Kind kind) {
+public record CheckpointVersion(String site, Map<String, Long> counters, int overrideCount, Kind kind) {
     /** The override count at which each of two sites has continued while knowing of the other. */
     public static final int CONFLICT_OVERRIDE_COUNT = 2;
 
@@ -32,20 +32,20 @@ public record Generation(String site, Map<String, Long> counters, int overrideCo
      * Returns a generation that supersedes all of {@code known}. Its counter is at least the time in seconds, so that a
      * site that lost its state reuses none. Counters of different sites are never compared, so skew is harmless.
      */
-    public static Generation createAfter(
-            List<Generation> known, String site, int overrideCount, Kind kind, long timeMs) {
+    public static CheckpointVersion createAfter(
+            List<CheckpointVersion> known, String site, int overrideCount, Kind kind, long timeMs) {
         Map<String, Long> counters = new HashMap<>();
         known.forEach(
                 generation -> generation.counters.forEach((name, counter) -> counters.merge(name, counter, Math::max)));
         counters.put(site, Math.max(counters.getOrDefault(site, 0L) + 1, TimeUnit.MILLISECONDS.toSeconds(timeMs)));
-        return new Generation(site, Map.copyOf(counters), overrideCount, kind);
+        return new CheckpointVersion(site, Map.copyOf(counters), overrideCount, kind);
     }
 
-    public static Generation fromProto(CheckpointGeneration message) {
+    public static CheckpointVersion fromProto(CheckpointGeneration message) {
         Kind liveKind = message.getSeed() ? Kind.SEED : Kind.COMMIT;
         Map<String, Long> counters = new HashMap<>();
         message.getCountersMap().forEach((name, counter) -> counters.put(name.intern(), counter));
-        return new Generation(
+        return new CheckpointVersion(
                 message.getSite().intern(),
                 Map.copyOf(counters),
                 message.getOverrideCount(),
@@ -62,28 +62,28 @@ public record Generation(String site, Map<String, Long> counters, int overrideCo
                 .build();
     }
 
-    public boolean supersedes(Generation other) {
+    public boolean supersedes(CheckpointVersion other) {
         return includes(other) && !other.includes(this);
     }
 
     /** Returns whether both descend from a generation of one site, as those of one moving group do. */
-    public boolean sharesAncestor(Generation other) {
+    public boolean sharesAncestor(CheckpointVersion other) {
         return !Collections.disjoint(counters.keySet(), other.counters.keySet());
     }
 
-    public Generation toRetired() {
-        return new Generation(site, counters, overrideCount, Kind.RETIRED);
+    public CheckpointVersion toRetired() {
+        return new CheckpointVersion(site, counters, overrideCount, Kind.RETIRED);
     }
 
     /** Returns whether {@code known} has, for each site, the generation that this one knew or a later one. */
-    public boolean hasAllAncestorsIn(List<Generation> known) {
+    public boolean hasAllAncestorsIn(List<CheckpointVersion> known) {
         return counters.entrySet().stream()
                 .allMatch(counter -> known.stream()
                         .anyMatch(other -> other.site.equals(counter.getKey())
                                 && other.counters.getOrDefault(other.site, 0L) >= counter.getValue()));
     }
 
-    private boolean includes(Generation other) {
+    private boolean includes(CheckpointVersion other) {
         return counters.getOrDefault(other.site, 0L) >= other.counters.getOrDefault(other.site, 0L);
     }
 }

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.store;
 
 import com.google.protobuf.MessageLite;
 import io.sitemirror.client.ClampedPosition;
@@ -7,7 +7,11 @@ import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.PositionBlock;
+import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.StoredCheckpointKey;
 import io.sitemirror.worker.proto.StoredPositionBlock;
@@ -28,15 +32,15 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between a {@link ShardState} and the records of the checkpoint topic. */
-final class StateCodec {
+public final class StateCodec {
     private static final byte FORMAT_VERSION = 1;
 
     private StateCodec() {}
 
     /** Returns the records for all changes since the last call, followed by {@code progress}. */
-    static List<KeyValue> drainChanges(ShardState state, StoredShardProgress progress) {
+    public static List<KeyValue> drainChanges(ShardState state, StoredShardProgress progress) {
         List<KeyValue> records = new ArrayList<>();
-        IdentityHashMap<Generation, CheckpointGeneration> generations = new IdentityHashMap<>();
+        IdentityHashMap<CheckpointVersion, CheckpointGeneration> generations = new IdentityHashMap<>();
         ShardState.drainQueue(state.blocksToStore).forEach(block -> records.add(encodeBlock(block, generations)));
         ShardState.drainQueue(state.subscriptionsToStore)
                 .forEach(key -> records.add(encodeSubscription(key.group(), key.key())));
@@ -45,7 +49,7 @@ final class StateCodec {
     }
 
     /** Returns the records of {@link ClampedPosition#TOPIC} for all changes since the last call. */
-    static List<KeyValue> drainClampedChanges(ShardState state) {
+    public static List<KeyValue> drainClampedChanges(ShardState state) {
         return state.clampedPositionsToStore.drain().stream()
                 .map(position -> new KeyValue(
                         ClampedPosition.encodeKey(position.group.name, position.partition),
@@ -56,7 +60,8 @@ final class StateCodec {
     }
 
     /** Loads the latest value of each key into the empty {@code state}, and returns the stored progress. */
-    static StoredShardProgress restoreState(Map<ByteBuffer, ByteBuffer> records, ShardState state) throws IOException {
+    public static StoredShardProgress restoreState(Map<ByteBuffer, ByteBuffer> records, ShardState state)
+            throws IOException {
         try {
             return restoreRecords(records, state);
         } catch (IndexOutOfBoundsException e) {
@@ -67,7 +72,7 @@ final class StateCodec {
     private static StoredShardProgress restoreRecords(Map<ByteBuffer, ByteBuffer> records, ShardState state)
             throws IOException {
         StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
-        Map<CheckpointGeneration, Generation> generations = new HashMap<>();
+        Map<CheckpointGeneration, CheckpointVersion> generations = new HashMap<>();
         for (Map.Entry<ByteBuffer, ByteBuffer> record : records.entrySet()) {
             StoredCheckpointKey key = StoredCheckpointKey.parseFrom(skipVersion(record.getKey()));
             ByteBuffer value = skipVersion(record.getValue());
@@ -86,7 +91,7 @@ final class StateCodec {
                 BlockTables tables = new BlockTables(
                         block.getTopicsList(),
                         block.getGenerationsList().stream()
-                                .map(stored -> generations.computeIfAbsent(stored, Generation::fromProto))
+                                .map(stored -> generations.computeIfAbsent(stored, CheckpointVersion::fromProto))
                                 .toList(),
                         block.getTopicIdsList().stream()
                                 .map(TopicIds::fromProto)
@@ -109,7 +114,7 @@ final class StateCodec {
         return progress;
     }
 
-    private static KeyValue encodeBlock(PositionBlock block, Map<Generation, CheckpointGeneration> generations) {
+    private static KeyValue encodeBlock(PositionBlock block, Map<CheckpointVersion, CheckpointGeneration> generations) {
         StoredPositionBlock.Builder value = StoredPositionBlock.newBuilder();
         BlockTables tables = new BlockTables(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (PositionState position : block.positions) {
@@ -118,7 +123,7 @@ final class StateCodec {
         value.addAllTopics(tables.topics());
         tables.generations()
                 .forEach(generation ->
-                        value.addGenerations(generations.computeIfAbsent(generation, Generation::toProto)));
+                        value.addGenerations(generations.computeIfAbsent(generation, CheckpointVersion::toProto)));
         tables.topicIds().forEach(topicId -> value.addTopicIds(TopicIds.toProto(topicId)));
         return createRecord(
                 StoredCheckpointKey.newBuilder().setGroup(block.group.name).setBlockIndex(block.index),
@@ -159,7 +164,7 @@ final class StateCodec {
     }
 
     /** The values that the positions of one block share. */
-    private record BlockTables(List<String> topics, List<Generation> generations, List<Uuid> topicIds) {
+    private record BlockTables(List<String> topics, List<CheckpointVersion> generations, List<Uuid> topicIds) {
         Position encodePosition(PositionState position) {
             Position.Builder stored = Position.newBuilder()
                     .setTopicIndex(findOrAdd(topics, position.partition.topic()))
@@ -174,13 +179,13 @@ final class StateCodec {
             position.history.writeTo(stored);
             for (Checkpoint checkpoint : position.getCheckpoints()) {
                 stored.addCheckpoints(encodeOrigin(checkpoint.position())
-                        .setGenerationIndex(findOrAdd(generations, checkpoint.generation()))
+                        .setGenerationIndex(findOrAdd(generations, checkpoint.version()))
                         .setMetadata(checkpoint.metadata()));
             }
             PositionState.LocalCommit commit = position.unconvertedCommit;
             if (commit != null) {
                 stored.addCheckpoints(StoredPositionBlock.Entry.newBuilder()
-                        .setGenerationIndex(findOrAdd(generations, commit.generation()))
+                        .setGenerationIndex(findOrAdd(generations, commit.version()))
                         .setOffset(commit.offset())
                         .setLeaderEpoch(commit.leaderEpoch())
                         .setMetadata(commit.metadata()));
@@ -202,7 +207,7 @@ final class StateCodec {
             position.retirementTimeMs = stored.getRetirementTimeMs();
             position.unclamped = stored.hasUnclamped() ? decodeOrigin(stored.getUnclamped()) : null;
             for (StoredPositionBlock.Entry entry : stored.getCheckpointsList()) {
-                Generation generation = generations.get(entry.getGenerationIndex());
+                CheckpointVersion generation = generations.get(entry.getGenerationIndex());
                 if (entry.hasTopicIdIndex()) {
                     position.putCheckpoint(new Checkpoint(generation, decodeOrigin(entry), entry.getMetadata()));
                 } else {

@@ -1,21 +1,25 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.exchange;
 
+import io.sitemirror.worker.position.PositionShard;
 import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.ShardState;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rules for a checkpoint that comes from another site than the one that made it: a site returns it to a source
  * that may have lost its state, and forwards it for a dark source. See journal/checkpoint-relay.md.
  */
-final class CheckpointRelay {
+public final class CheckpointRelay {
     /** A target that lost a dark site at most this much earlier than the local site did has checkpoints within P5. */
     private static final long MAX_SILENCE_DIFFERENCE_MS = 3_000;
 
     private CheckpointRelay() {}
 
     /** Returns the dark site of which {@code shard} may have later checkpoints than a target, or null. */
-    static @Nullable String findForwardedSite(PositionShard shard, String targetSite, long targetSilenceMs) {
+    public static @Nullable String findForwardedSite(PositionShard shard, String targetSite, long targetSilenceMs) {
         String darkSite = shard.planner.getConfirmedDarkSite();
         if (darkSite == null || darkSite.equals(targetSite) || targetSilenceMs <= MAX_SILENCE_DIFFERENCE_MS) {
             return null;
@@ -25,17 +29,17 @@ final class CheckpointRelay {
     }
 
     /** Returns the checkpoint of {@code source} if it is current and not retired, otherwise null. */
-    static @Nullable Checkpoint findRelayedCheckpoint(PositionState position, @Nullable String source) {
+    public static @Nullable Checkpoint findRelayedCheckpoint(PositionState position, @Nullable String source) {
         Checkpoint checkpoint = source == null ? null : position.findCheckpoint(source);
         return checkpoint != null
-                        && checkpoint.generation().kind() != Generation.Kind.RETIRED
+                        && checkpoint.version().kind() != CheckpointVersion.Kind.RETIRED
                         && position.selectGenerations().includesSite(checkpoint.getSite())
                 ? checkpoint
                 : null;
     }
 
     /** Returns whether {@code relayed} is later than what {@code position} has of its source. */
-    static boolean isNewer(MirrorScope scope, PositionState position, Checkpoint relayed) {
+    public static boolean isNewer(MirrorScope scope, PositionState position, Checkpoint relayed) {
         String source = relayed.getSite();
         if (!scope.configuredSites().contains(source)
                 || (source.equals(scope.site()) && (position.hasOwnCommit() || position.unconvertedCommit != null))) {
@@ -43,15 +47,15 @@ final class CheckpointRelay {
         }
         Checkpoint known = position.findCheckpoint(source);
         return known == null
-                || relayed.generation().supersedes(known.generation())
-                || (relayed.generation().equals(known.generation())
+                || relayed.version().supersedes(known.version())
+                || (relayed.version().equals(known.version())
                         && relayed.position().topicId().equals(known.position().topicId())
                         && relayed.position().leaderEpoch() >= known.position().leaderEpoch()
                         && relayed.position().offset() > known.position().offset());
     }
 
     /** Merges {@code relayed} unless it is outdated. A regained checkpoint of this site is exported again. */
-    static void mergeRelayedCheckpoint(ShardState state, PositionState position, Checkpoint relayed) {
+    public static void mergeRelayedCheckpoint(ShardState state, PositionState position, Checkpoint relayed) {
         if (isNewer(state.getScope(), position, relayed)) {
             state.mergeCheckpoint(position, relayed);
             if (relayed.getSite().equals(state.getScope().site())) {

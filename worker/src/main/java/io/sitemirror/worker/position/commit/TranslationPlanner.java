@@ -1,12 +1,19 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.commit;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.Generation;
-import io.sitemirror.worker.position.model.Selection;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.state.ActivityDetector;
+import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.state.PositionQueue;
+import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.ShardState;
+import io.sitemirror.worker.position.state.ShardSummary;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +26,7 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which offset each position should have at this site, and whether it may be committed now. */
-final class TranslationPlanner {
+public final class TranslationPlanner {
     /** Consumers cannot fetch a position while a transaction holds it, so transactions are kept short. */
     private static final int MAX_GROUPS_PER_TRANSACTION = 2_000;
 
@@ -37,11 +44,11 @@ final class TranslationPlanner {
      *
      * @param replacedRecordOffset the position's record offset at the time of the decision
      */
-    record Write(PositionState position, Checkpoint checkpoint, LocalPosition local, long replacedRecordOffset) {
+    public record Write(PositionState position, Checkpoint checkpoint, LocalPosition local, long replacedRecordOffset) {
         @Nullable
-        OriginPosition getUnclamped() {
+        public OriginPosition getUnclamped() {
             boolean isClamped = local.kind() == LocalPosition.Kind.CLAMPED
-                    && checkpoint.generation().kind() == Generation.Kind.COMMIT;
+                    && checkpoint.version().kind() == CheckpointVersion.Kind.COMMIT;
             return isClamped && !position.selectGenerations().independent() ? checkpoint.position() : null;
         }
     }
@@ -64,7 +71,7 @@ final class TranslationPlanner {
     private long retryNanos = Long.MIN_VALUE;
     private long rejectionRetryNanos = Long.MIN_VALUE;
 
-    TranslationPlanner(
+    public TranslationPlanner(
             ShardState state,
             ShardSummary summary,
             OffsetTranslator offsets,
@@ -78,7 +85,7 @@ final class TranslationPlanner {
     }
 
     /** Sets the only site from which no checkpoints arrive. */
-    void setDarkSite(@Nullable String site) {
+    public void setDarkSite(@Nullable String site) {
         if (!Objects.equals(site, darkSite)) {
             darkSite = site;
             darkSinceNanos = clock.getNanoTime();
@@ -95,12 +102,12 @@ final class TranslationPlanner {
     }
 
     @Nullable
-    String getConfirmedDarkSite() {
+    public String getConfirmedDarkSite() {
         return darkSiteConfirmed ? darkSite : null;
     }
 
     /** Starts the lookups that translating {@code checkpoint} needs, and returns whether any is pending. */
-    boolean prefetchTranslation(PositionState position, Checkpoint checkpoint) {
+    public boolean prefetchTranslation(PositionState position, Checkpoint checkpoint) {
         MirrorScope scope = state.getScope();
         // A copy's offset map is loaded by its first translation, but an origin's end is looked up for every advance.
         return !position.clamped
@@ -116,7 +123,7 @@ final class TranslationPlanner {
     }
 
     /** Evaluates queued positions until the queue is empty or one transaction is full. */
-    List<Write> planWrites() {
+    public List<Write> planWrites() {
         long nowNanos = clock.getNanoTime();
         if (nowNanos >= retryNanos) {
             retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
@@ -147,22 +154,22 @@ final class TranslationPlanner {
     }
 
     /** Returns how many positions have left the queue, which they do in order. */
-    long getEvaluationCount() {
+    public long getEvaluationCount() {
         return evaluationCount;
     }
 
     /** Returns whether nothing has happened since {@code write} was planned that it must not overwrite. */
-    boolean isStillValid(Write write) {
+    public boolean isStillValid(Write write) {
         return write.position().recordOffset == write.replacedRecordOffset()
                 && !activity.isProtected(
-                        write.position(), write.checkpoint().generation().kind());
+                        write.position(), write.checkpoint().version().kind());
     }
 
     /**
      * Queues a write of an aborted transaction again. Every group that arrives during a backlog has clamped positions and
      * can cause the next abort, so the next transaction omits those that only follow the copy.
      */
-    void retryWrite(Write write) {
+    public void retryWrite(Write write) {
         if (write.position().translationState == TranslationState.CLAMPED
                 && write.local().kind() == LocalPosition.Kind.CLAMPED
                 && write.position().imported
@@ -174,14 +181,14 @@ final class TranslationPlanner {
         }
     }
 
-    void rejectWrite(Write write, KafkaException error) {
+    public void rejectWrite(Write write, KafkaException error) {
         rejectedPositions.add(write.position());
         summary.reportRejection(write.position(), write.checkpoint().getSite(), error);
     }
 
     /** Records that the broker holds the offset of {@code write}. */
-    void confirmWrite(Write write) {
-        boolean isSeed = write.checkpoint().generation().kind() == Generation.Kind.SEED;
+    public void confirmWrite(Write write) {
+        boolean isSeed = write.checkpoint().version().kind() == CheckpointVersion.Kind.SEED;
         summary.setState(
                 write.position(),
                 isSeed ? TranslationState.SEEDED : toState(write.local()),
@@ -193,21 +200,21 @@ final class TranslationPlanner {
     }
 
     /** Returns the positions that wait for the activity timeout or for an application's transaction. */
-    PositionQueue getDeferredPositions() {
+    public PositionQueue getDeferredPositions() {
         return deferredPositions;
     }
 
     private @Nullable Write evaluatePosition(PositionState position) {
-        Selection selection = position.selectGenerations();
-        if ((selection.getKind() == Generation.Kind.RETIRED || repeatsDarkSitesCheckpoint(position, selection))
+        MergeResult selection = position.selectGenerations();
+        if ((selection.getKind() == CheckpointVersion.Kind.RETIRED || repeatsDarkSitesCheckpoint(position, selection))
                 && position.committedOffset != PositionState.NO_OFFSET
                 && activity.isActive(position)) {
             state.adoptCommittedOffset(position);
             selection = position.selectGenerations();
         }
-        Generation.Kind kind = selection.getKind();
+        CheckpointVersion.Kind kind = selection.getKind();
         String site = state.getScope().site();
-        if (kind == Generation.Kind.RETIRED) {
+        if (kind == CheckpointVersion.Kind.RETIRED) {
             state.retireLocalCheckpoint(position);
         }
         if (selection.independent()) {
@@ -218,9 +225,9 @@ final class TranslationPlanner {
         if (!position.group.included
                 || position.group.isShareGroup()
                 || selection.winners().isEmpty()
-                || (isAbsent && kind == Generation.Kind.RETIRED)) {
+                || (isAbsent && kind == CheckpointVersion.Kind.RETIRED)) {
             summary.setState(position, TranslationState.NONE, "", selection);
-        } else if (kind == Generation.Kind.SEED
+        } else if (kind == CheckpointVersion.Kind.SEED
                 ? position.hasOwnCommit() || selection.includesSite(site)
                 : isOwnCommitCurrent(position, selection)) {
             summary.setState(position, TranslationState.LOCAL, site, selection);
@@ -246,11 +253,11 @@ final class TranslationPlanner {
     }
 
     /** Such a commit starts no generation by itself, but the dark site's checkpoint may not have reached every site. */
-    private boolean repeatsDarkSitesCheckpoint(PositionState position, Selection selection) {
+    private boolean repeatsDarkSitesCheckpoint(PositionState position, MergeResult selection) {
         if (!darkSiteConfirmed
                 || !position.imported
                 || !position.translationRepeated
-                || selection.getKind() != Generation.Kind.COMMIT
+                || selection.getKind() != CheckpointVersion.Kind.COMMIT
                 || selection.winners().size() != 1) {
             return false;
         }
@@ -260,14 +267,14 @@ final class TranslationPlanner {
         return write != null && write.local().offset() == position.committedOffset;
     }
 
-    private boolean isOwnCommitCurrent(PositionState position, Selection selection) {
+    private boolean isOwnCommitCurrent(PositionState position, MergeResult selection) {
         String site = state.getScope().site();
         return position.unconvertedCommit != null
                 ? selection.includesSite(site)
                 : position.hasOwnCommit() && selection.keepsOwnCommit(site);
     }
 
-    private @Nullable Write translatePosition(PositionState position, Selection selection) {
+    private @Nullable Write translatePosition(PositionState position, MergeResult selection) {
         Write write = position.confirmTopic(offsets) ? findLowestTranslation(position, selection) : null;
         if (write == null) {
             position.clamped = false;
@@ -291,7 +298,7 @@ final class TranslationPlanner {
             summary.setState(position, TranslationState.NONE, "", selection);
             return null;
         }
-        boolean retired = selection.getKind() == Generation.Kind.RETIRED;
+        boolean retired = selection.getKind() == CheckpointVersion.Kind.RETIRED;
         if (retired
                 && position.imported
                 && write.local().kind() == LocalPosition.Kind.RAISED
@@ -312,13 +319,13 @@ final class TranslationPlanner {
     }
 
     /** Compares in local offsets, because origin offsets of different incarnations or leader epochs have no order. */
-    private @Nullable Write findLowestTranslation(PositionState position, Selection selection) {
+    private @Nullable Write findLowestTranslation(PositionState position, MergeResult selection) {
         if (position.earlierPendingCheckpoint != null
-                && !selection.winners().contains(position.earlierPendingCheckpoint.generation())) {
+                && !selection.winners().contains(position.earlierPendingCheckpoint.version())) {
             position.earlierPendingCheckpoint = null;
         }
         Write lowest = null;
-        for (Generation winner : selection.winners()) {
+        for (CheckpointVersion winner : selection.winners()) {
             Checkpoint checkpoint = Objects.requireNonNull(position.findCheckpoint(winner.site()));
             Write write = translateCheckpoint(position, checkpoint);
             if (write == null) {
@@ -335,7 +342,7 @@ final class TranslationPlanner {
     private @Nullable Write translateCheckpoint(PositionState position, Checkpoint latest) {
         Checkpoint earlier = position.earlierPendingCheckpoint;
         Write write = createWrite(position, latest);
-        if (earlier != null && earlier.generation().equals(latest.generation())) {
+        if (earlier != null && earlier.version().equals(latest.version())) {
             if (write != null) {
                 position.earlierPendingCheckpoint = null;
                 return write;

@@ -1,13 +1,13 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.state;
 
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.proto.StoredPositionBlock;
 
 /**
  * What the application's commits of one position at this site reveal about its consumer. One that uses {@code
  * assign()} is visible by nothing else. Times are this site's wall clock; they never order commits.
  */
-final class CommitHistory {
+public final class CommitHistory {
     /** Exceeds the default auto-commit interval of 5 s, and leaves time to translate within 10 s after a move. */
     private static final long ACTIVITY_TIMEOUT_MS = 7_000;
 
@@ -29,30 +29,30 @@ final class CommitHistory {
     private int overrideCount;
 
     /** Returns the application's last committed offset, which a translation may have replaced since. */
-    long getOffset() {
+    public long getOffset() {
         return offset;
     }
 
-    long getTimeMs() {
+    public long getTimeMs() {
         return timeMs;
     }
 
-    boolean hasSlowInterval() {
+    public boolean hasSlowInterval() {
         return slowIntervalMs > 0;
     }
 
-    boolean hasRecentCommit(long nowMs) {
+    public boolean hasRecentCommit(long nowMs) {
         return Math.abs(nowMs - timeMs) < ACTIVITY_TIMEOUT_MS;
     }
 
     /** Returns whether the consumer commits at a slow, regular interval and has not missed a commit. */
-    boolean isPeriodicCommitExpected(long nowMs) {
+    public boolean isPeriodicCommitExpected(long nowMs) {
         return periodic
                 && Math.abs(nowMs - timeMs) < slowIntervalMs + Math.min(2 * getToleranceMs(), ACTIVITY_TIMEOUT_MS);
     }
 
     /** Records a commit. The interval of a group that {@code hasMembers} is not needed, and is not measured. */
-    void recordCommit(long newOffset, long newTimeMs, boolean hasMembers) {
+    public void recordCommit(long newOffset, long newTimeMs, boolean hasMembers) {
         long intervalMs = newTimeMs - timeMs;
         boolean slow = !hasMembers && intervalMs >= MIN_SLOW_INTERVAL_MS && intervalMs <= MAX_SLOW_INTERVAL_MS;
         periodic = slow && hasSlowInterval() && Math.abs(intervalMs - slowIntervalMs) <= getToleranceMs();
@@ -62,24 +62,24 @@ final class CommitHistory {
     }
 
     /** Records that the consumer disregarded another site's generation, and returns whether that proves a conflict. */
-    boolean recordOverride() {
-        overrideCount = Math.min(overrideCount + 1, Generation.CONFLICT_OVERRIDE_COUNT);
-        return overrideCount == Generation.CONFLICT_OVERRIDE_COUNT;
+    public boolean recordOverride() {
+        overrideCount = Math.min(overrideCount + 1, CheckpointVersion.CONFLICT_OVERRIDE_COUNT);
+        return overrideCount == CheckpointVersion.CONFLICT_OVERRIDE_COUNT;
     }
 
-    void clearOverrides() {
+    public void clearOverrides() {
         overrideCount = 0;
     }
 
     /** Records that the next commit may be that of another consumer. */
-    void recordDeparture() {
+    public void recordDeparture() {
         timeMs = 0;
         slowIntervalMs = 0;
         periodic = false;
         clearOverrides();
     }
 
-    void writeTo(StoredPositionBlock.Position.Builder stored) {
+    public void writeTo(StoredPositionBlock.Position.Builder stored) {
         stored.setCommitTimeMs(timeMs)
                 .setSlowIntervalMs(slowIntervalMs)
                 .setPeriodic(periodic)
@@ -87,7 +87,7 @@ final class CommitHistory {
                 .setApplicationOffsetDelta(offset - stored.getCommittedOffset());
     }
 
-    void readFrom(StoredPositionBlock.Position stored) {
+    public void readFrom(StoredPositionBlock.Position stored) {
         timeMs = stored.getCommitTimeMs();
         slowIntervalMs = stored.getSlowIntervalMs();
         periodic = stored.getPeriodic();

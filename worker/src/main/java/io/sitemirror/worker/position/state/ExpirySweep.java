@@ -1,6 +1,6 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.state;
 
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Queue;
 
 /** Visits all groups of a shard, a few at a time, to refresh translations before they expire and to forget dead positions. */
-final class ExpirySweep {
+public final class ExpirySweep {
     /** How long retired checkpoints are kept, so that a site that is dark meanwhile learns that its own is obsolete. */
-    static final Duration RETIRED_RETENTION = Duration.ofDays(7);
+    public static final Duration RETIRED_RETENTION = Duration.ofDays(7);
 
     private static final int GROUPS_PER_STEP = 4;
 
@@ -20,18 +20,18 @@ final class ExpirySweep {
     private long startTimeMs;
 
     /** Creates a sweep whose last pass started at {@code startTimeMs}. */
-    ExpirySweep(ShardState state, Scheduler clock, long startTimeMs) {
+    public ExpirySweep(ShardState state, Scheduler clock, long startTimeMs) {
         this.state = state;
         this.clock = clock;
         this.startTimeMs = startTimeMs;
     }
 
-    long getStartTimeMs() {
+    public long getStartTimeMs() {
         return startTimeMs;
     }
 
     /** Continues the current pass, or starts one if the last is older than {@code interval}. */
-    void runStep(Duration interval) {
+    public void runStep(Duration interval) {
         long nowMs = clock.getCurrentTimeMillis();
         if (remainingGroups.isEmpty() && Math.abs(nowMs - startTimeMs) >= interval.toMillis()) {
             startTimeMs = nowMs;
@@ -54,7 +54,7 @@ final class ExpirySweep {
         }
         boolean retired = position.openCommitCount == 0
                 && position.getGenerations().stream()
-                        .allMatch(generation -> generation.kind() == Generation.Kind.RETIRED);
+                        .allMatch(generation -> generation.kind() == CheckpointVersion.Kind.RETIRED);
         if (retired != (position.retirementTimeMs != 0)) {
             position.retirementTimeMs = retired ? nowMs : 0;
             state.requestStore(position);

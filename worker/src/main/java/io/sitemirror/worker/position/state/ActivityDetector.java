@@ -1,24 +1,24 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.state;
 
-import io.sitemirror.worker.position.model.Generation;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.runtime.Scheduler;
 
 /** Decides whether a group consumes at this site, which protects its offsets from translations. */
-final class ActivityDetector {
+public final class ActivityDetector {
     private final Scheduler clock;
     private int minMemberLeaderEpoch = -1;
 
-    ActivityDetector(Scheduler clock) {
+    public ActivityDetector(Scheduler clock) {
         this.clock = clock;
     }
 
     /** Presumes that members are dead unless their group has a record with at least {@code leaderEpoch}. */
-    void setMinMemberLeaderEpoch(int leaderEpoch) {
+    public void setMinMemberLeaderEpoch(int leaderEpoch) {
         minMemberLeaderEpoch = leaderEpoch;
     }
 
     /** Returns whether the group reads the partition at this site. */
-    boolean isActive(PositionState position) {
+    public boolean isActive(PositionState position) {
         long nowMs = clock.getCurrentTimeMillis();
         return hasMembers(position)
                 || position.openCommitCount > 0
@@ -29,14 +29,14 @@ final class ActivityDetector {
     }
 
     /** An active group still gets a position that it lacks, because a restart without one would skip records. */
-    boolean isProtected(PositionState position, Generation.Kind kind) {
+    public boolean isProtected(PositionState position, CheckpointVersion.Kind kind) {
         boolean fillsGap = position.committedOffset == PositionState.NO_OFFSET
-                && kind == Generation.Kind.COMMIT
+                && kind == CheckpointVersion.Kind.COMMIT
                 && position.openCommitCount == 0;
         return !fillsGap && isActive(position);
     }
 
-    boolean hasMembers(PositionState position) {
+    public boolean hasMembers(PositionState position) {
         return !isPresumedDead(position.group) && position.isSubscribed();
     }
 

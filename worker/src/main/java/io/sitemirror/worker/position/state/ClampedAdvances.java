@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.state;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,7 +10,7 @@ import java.util.Map;
  * Paces the commits that only follow a growing copy. A request names one group, so a group's clamped positions wait
  * together, for longer if more groups wait, and join any translation of the group that is planned in the meantime.
  */
-final class ClampedAdvances {
+public final class ClampedAdvances {
     private static final long DELAY_PER_GROUP_NANOS = Duration.ofMillis(30).toNanos();
     private static final long MAX_DELAY_NANOS = Duration.ofMillis(1_500).toNanos();
 
@@ -20,17 +20,17 @@ final class ClampedAdvances {
     private final PositionQueue positionsToTranslate;
     private long pauseEndNanos = Long.MIN_VALUE;
 
-    ClampedAdvances(PositionQueue positionsToTranslate) {
+    public ClampedAdvances(PositionQueue positionsToTranslate) {
         this.positionsToTranslate = positionsToTranslate;
     }
 
-    void addPosition(PositionState position, long nowNanos) {
+    public void addPosition(PositionState position, long nowNanos) {
         batches.computeIfAbsent(position.group, unused -> new Batch(nowNanos, new ArrayList<>()))
                 .positions()
                 .add(position);
     }
 
-    void releaseGroup(GroupState group) {
+    public void releaseGroup(GroupState group) {
         Batch batch = batches.remove(group);
         if (batch != null) {
             positionsToTranslate.addAll(batch.positions());
@@ -38,11 +38,11 @@ final class ClampedAdvances {
     }
 
     /** Lets no group become due for the maximum delay. */
-    void pauseReleases(long nowNanos) {
+    public void pauseReleases(long nowNanos) {
         pauseEndNanos = nowNanos + MAX_DELAY_NANOS;
     }
 
-    void releaseDueGroups(long nowNanos) {
+    public void releaseDueGroups(long nowNanos) {
         long delayNanos = Math.min(batches.size() * DELAY_PER_GROUP_NANOS, MAX_DELAY_NANOS);
         while (!batches.isEmpty() && nowNanos >= pauseEndNanos) {
             Map.Entry<GroupState, Batch> oldest = batches.entrySet().iterator().next();
