@@ -97,7 +97,8 @@ final class Worker {
                 catalogStore,
                 new MirrorMakerAdopter(admin, clients),
                 problems));
-        OffsetSyncs offsetSyncs = register(OffsetSyncs.start(clients, internalTopics, catalog, problems));
+        OffsetSyncs offsetSyncs = register(OffsetSyncs.start(config, clients, internalTopics, catalog, problems));
+        offsetSyncs.followAssignments(site, membership);
         StripedTransport dataTransport = new StripedTransport(transport);
         register(SourceService.start(site, config, clients, dataTransport, catalog, problems));
         Sink sink = register(Sink.start(

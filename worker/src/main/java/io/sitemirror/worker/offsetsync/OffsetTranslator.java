@@ -23,7 +23,15 @@ public interface OffsetTranslator {
      * Converts a committed offset.
      *
      * @param leaderEpoch the local leader epoch in the commit, or -1
+     * @param timestampMs the commit's time on the coordinator's clock
      */
+    default @Nullable ConvertedCommit convertCommit(
+            TopicPartition partition, long offset, int leaderEpoch, long timestampMs) {
+        OriginPosition position = toOrigin(partition, offset, leaderEpoch);
+        return position == null ? null : new ConvertedCommit(position, true, null);
+    }
+
+    /** Converts the offset after a record of {@code leaderEpoch}, which is -1 if it is unknown. */
     @Nullable
     OriginPosition toOrigin(TopicPartition partition, long offset, int leaderEpoch);
 
@@ -35,13 +43,6 @@ public interface OffsetTranslator {
     default @Nullable LocalPosition toLocal(
             TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps) {
         return toLocal(partition, position);
-    }
-
-    /** Converts an offset that was committed at {@code timestampMs} on the coordinator's clock. */
-    default @Nullable ConvertedCommit convertCommit(
-            TopicPartition partition, long offset, int leaderEpoch, long timestampMs) {
-        OriginPosition position = toOrigin(partition, offset, leaderEpoch);
-        return position == null ? null : new ConvertedCommit(position, true, null);
     }
 
     /**

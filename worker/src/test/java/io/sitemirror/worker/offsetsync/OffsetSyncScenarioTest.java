@@ -15,32 +15,14 @@ import io.sitemirror.worker.offsetsync.store.SyncIndex;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.status.Problem;
-import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
-import org.junit.jupiter.api.BeforeEach;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each test starts with a copy that holds a fence marker and, at offsets 1 to 10, the origin offsets 100 to 109. */
-class OffsetSyncScenarioTest {
-    private final SimulatedSyncSite site = new SimulatedSyncSite(new Random(0));
-    private final SimulatedLog copy = site.cluster.getLog(COPY);
-    private final SimulatedLog origin = site.cluster.getLog(ORIGIN);
-    private Worker sink;
-    private PartitionRecorder recorder;
-
-    @BeforeEach
-    void copyTenRecords() {
-        takeOver();
-        assertThat(recorder.getResumePosition()).isNull();
-        recorder.recordStart(createPosition(100));
-        copyRecords(100, 110);
-        site.advanceSeconds(1);
-    }
-
+class OffsetSyncScenarioTest extends SyncScenario {
     @Test
     void clampsBeyondTheProgressAndIsExactAfterTrailingMarkers() {
         assertThat(toLocal(112)).isEqualTo(new LocalPosition(11, Kind.CLAMPED));
@@ -59,12 +41,12 @@ class OffsetSyncScenarioTest {
     }
 
     @Test
-    void waitsForTheMapOfRecordsThatFollowAnUnnoticedMarker() {
+    void readsTheHeadersOfUnmappedRecordsThatFollowAnUnnoticedMarker() {
         copy.appendMarker(SimulatedSyncSite.PRODUCER, true);
         site.syncWritesLost = true;
         copyRecords(110, 111);
 
-        assertThat(toOrigin(13, -1)).isNull();
+        assertThat(toOrigin(13, -1)).isEqualTo(createPosition(111));
     }
 
     @Test
@@ -91,7 +73,7 @@ class OffsetSyncScenarioTest {
     void storesTheTailOnlyWhileItsLastRecordIsDescribed() {
         RecordFingerprint record = new RecordFingerprint(new OriginHeader(origin.getTopicId(), 0, 109), 1_234, -5);
         CopyId copyId = CopyId.of(site.getIdPartition(COPY));
-        SyncIndex index = site.startWorker().store.getIndex();
+        SyncIndex index = sink.store.getIndex();
 
         recorder.recordLastRecord(10, 7, (short) 3, record);
         recorder.recordCopyEnd(12, 0);
@@ -161,7 +143,7 @@ class OffsetSyncScenarioTest {
 
         zombie.process.resume();
         site.advanceSeconds(1);
-        compactSyncTopic();
+        site.compactSyncLog();
 
         assertThat(toLocal(115)).isEqualTo(new LocalPosition(17, Kind.EXACT));
     }
@@ -213,15 +195,17 @@ class OffsetSyncScenarioTest {
     void removesSyncsOnlyAfterTheirTopicWasDeleted() {
         sink.process.kill();
         Worker worker = site.startWorker();
+        worker.translator.toLocal(COPY, createPosition(105));
         site.scheduler.advanceTime(SyncStore.CLEANUP_INTERVAL.multipliedBy(3));
         assertThat(worker.store.getIndex().getCopies()).hasSize(1);
 
         site.recreateTopic(COPY);
         site.scheduler.advanceTime(SyncStore.CLEANUP_INTERVAL.multipliedBy(3));
-        compactSyncTopic();
+        site.compactSyncLog();
 
         assertThat(worker.store.getIndex().getCopies()).isEmpty();
-        assertThat(site.getSyncLog(SyncTopic.SNAPSHOT_PARTITION).getRecordHistory())
+        assertThat(site.getSyncLog().getRecordHistory())
+                .filteredOn(record -> record.key().remaining() > 1)
                 .singleElement()
                 .matches(record -> record.value() == null);
     }
@@ -263,11 +247,11 @@ class OffsetSyncScenarioTest {
         takeOver();
         assertThat(invalidations).doesNotContain(true);
 
-        long syncEndOffset = site.getSyncLog(SyncTopic.PROGRESS_PARTITION).getEndOffset();
+        long syncEndOffset = site.getSyncLog().getEndOffset();
         copyRecords(110, 120);
         site.advanceSeconds(1);
         sink.process.kill();
-        site.getSyncLog(SyncTopic.PROGRESS_PARTITION).compact(record -> record.offset() >= syncEndOffset);
+        site.getSyncLog().compact(record -> record.offset() >= syncEndOffset);
         copy.deleteRecordsBefore(copy.getEndOffset());
         takeOver();
 
@@ -298,39 +282,13 @@ class OffsetSyncScenarioTest {
 
     @Test
     void reportsAndIgnoresAnInvalidRecord() {
-        sink.append(SyncTopic.SNAPSHOT_PARTITION, new byte[] {9}, new byte[] {9}, error -> {});
+        sink.append(
+                new TopicPartition(SyncTopic.NAME, SimulatedSyncSite.SHARD),
+                new byte[] {9},
+                new byte[] {9},
+                error -> {});
 
         assertThat(toLocal(105)).isEqualTo(new LocalPosition(6, Kind.EXACT));
         assertThat(sink.problems.getProblems()).extracting(Problem::kind).containsExactly("offset_sync_invalid");
-    }
-
-    private void takeOver() {
-        recorder = null;
-        sink = site.startWorker();
-        sink.takeOver(opened -> recorder = opened);
-        site.advanceSeconds(1);
-    }
-
-    private void copyRecords(long startOffset, long endOffset) {
-        for (long offset = startOffset; offset < endOffset; offset++) {
-            site.copyRecord(recorder, new OriginHeader(origin.getTopicId(), 0, offset));
-        }
-    }
-
-    private void compactSyncTopic() {
-        site.compactSyncLog(SyncTopic.SNAPSHOT_PARTITION);
-        site.compactSyncLog(SyncTopic.PROGRESS_PARTITION);
-    }
-
-    private OriginPosition createPosition(long offset) {
-        return new OriginPosition(origin.getTopicId(), 0, offset);
-    }
-
-    private LocalPosition toLocal(long originOffset) {
-        return site.translate(translator -> translator.toLocal(COPY, createPosition(originOffset)));
-    }
-
-    private OriginPosition toOrigin(long offset, int leaderEpoch) {
-        return site.translate(translator -> translator.toOrigin(COPY, offset, leaderEpoch));
     }
 }

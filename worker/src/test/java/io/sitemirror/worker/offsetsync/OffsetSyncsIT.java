@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
@@ -130,7 +131,8 @@ class OffsetSyncsIT {
 
         admin.deleteTopics(List.of(SyncTopic.NAME)).all().get();
 
-        TopicPartition snapshots = new TopicPartition(SyncTopic.NAME, SyncTopic.SNAPSHOT_PARTITION);
+        TopicPartition snapshots = new TopicPartition(
+                SyncTopic.NAME, SiteAssignment.getShard(origin.topic(), 0, SyncTopic.PARTITION_COUNT));
         await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> {
             assertThat(describeSyncTopic().topicId()).isNotEqualTo(deletedId);
             assertThat(describeSyncTopic().partitions()).hasSize(SyncTopic.PARTITION_COUNT);
@@ -151,6 +153,7 @@ class OffsetSyncsIT {
 
     private void startSyncs() {
         syncs = OffsetSyncs.start(
+                new ObservableValue<>(TestConfigs.createThreeSites("")),
                 clients,
                 internalTopics,
                 new ObservableValue<>(SimulatedSyncSite.createCatalog(origin, copy)),

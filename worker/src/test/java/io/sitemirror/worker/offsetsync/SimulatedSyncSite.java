@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogReader;
@@ -40,6 +41,7 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 final class SimulatedSyncSite {
     static final TopicPartition ORIGIN = new TopicPartition("orders", 0);
     static final TopicPartition COPY = new TopicPartition("north.orders", 0);
+    static final int SHARD = SiteAssignment.getShard(ORIGIN.topic(), 0, SyncTopic.PARTITION_COUNT);
     static final ProducerIdentity PRODUCER = new ProducerIdentity("producer", 1, (short) 0);
 
     final ManualScheduler scheduler = new ManualScheduler();
@@ -48,6 +50,7 @@ final class SimulatedSyncSite {
     UnaryOperator<LogReader> readerDecorator = UnaryOperator.identity();
     long copiedEndOffset = Long.MAX_VALUE;
     boolean syncWritesLost;
+    boolean legacyTopicExists;
 
     SimulatedSyncSite(Random random) {
         cluster = new SimulatedCluster(scheduler, random);
@@ -71,21 +74,22 @@ final class SimulatedSyncSite {
         return new TopicIdPartition(cluster.getLog(partition).getTopicId(), partition);
     }
 
-    SimulatedLog getSyncLog(int partition) {
-        return cluster.getLog(new TopicPartition(SyncTopic.NAME, partition));
+    SimulatedLog getSyncLog() {
+        return cluster.getLog(new TopicPartition(SyncTopic.NAME, SHARD));
     }
 
-    void compactSyncLog(int partition) {
+    void compactSyncLog() {
         Map<ByteBuffer, Long> lastOffsets = new HashMap<>();
-        getSyncLog(partition).getRecordHistory().forEach(record -> lastOffsets.put(record.key(), record.offset()));
-        getSyncLog(partition).compact(record -> record.offset() < lastOffsets.get(record.key()));
+        getSyncLog().getRecordHistory().forEach(record -> lastOffsets.put(record.key(), record.offset()));
+        getSyncLog().compact(record -> record.offset() < lastOffsets.get(record.key()));
     }
 
     /** Appends one record to the copy and records it, as a sink does, and returns its offset. */
     long copyRecord(PartitionRecorder recorder, OriginHeader header) {
         SimulatedLog log = cluster.getLog(COPY);
         Header[] headers = {new RecordHeader(OriginHeader.KEY, header.encode())};
-        long offset = log.appendRecords(List.of(new LogRecord(0, 0, null, null, headers)));
+        long offset =
+                log.appendRecords(List.of(new LogRecord(0, scheduler.getCurrentTimeMillis(), null, null, headers)));
         recorder.recordAppend(offset, header.leaderEpoch(), header.offset());
         recorder.recordCopyEnd(offset + 1, log.getLeaderEpoch());
         return offset;
@@ -131,12 +135,20 @@ final class SimulatedSyncSite {
         }
 
         @Override
-        public void ensureExists(Consumer<Uuid> onReady) {
-            onReady.accept(getSyncLog(0).getTopicId());
+        public void findTopic(String name, boolean create, Consumer<Uuid> onResult) {
+            boolean legacy = name.equals(LEGACY_NAME);
+            if (legacy && create && !legacyTopicExists) {
+                legacyTopicExists = true;
+                cluster.createTopic(name, LEGACY_PARTITION_COUNT);
+            }
+            onResult.accept(
+                    legacy && !legacyTopicExists
+                            ? null
+                            : cluster.getLog(new TopicPartition(name, 0)).getTopicId());
         }
 
         @Override
-        public void append(int partition, byte[] key, byte[] value, Consumer<Exception> onCompletion) {
+        public void append(TopicPartition partition, byte[] key, byte[] value, Consumer<Exception> onCompletion) {
             if (syncWritesLost) {
                 return;
             }
@@ -144,7 +156,7 @@ final class SimulatedSyncSite {
                     0, 0, ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value), new Header[0]);
             cluster.sendRequest(
                     process,
-                    () -> getSyncLog(partition).appendRecords(List.of(record)),
+                    () -> cluster.getLog(partition).appendRecords(List.of(record)),
                     offset -> onCompletion.accept(null),
                     onCompletion::accept);
         }

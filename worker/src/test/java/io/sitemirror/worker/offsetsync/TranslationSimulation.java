@@ -10,7 +10,6 @@ import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
-import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -99,6 +98,7 @@ final class TranslationSimulation {
                 site.scheduler.advanceTime(Duration.ofMillis(random.nextInt(400)));
             }
             site.cluster.setFaultProbability(0);
+            site.getSyncLog().setHealth(SimulatedLog.Health.WRITABLE);
             site.advanceSeconds(6);
             copyEntries(random.nextBoolean() ? Integer.MAX_VALUE : 1);
             site.advanceSeconds(20);
@@ -109,7 +109,7 @@ final class TranslationSimulation {
     private void injectFault() {
         TopicPartition partition = random.nextBoolean() ? ORIGIN : COPY;
         SimulatedLog log = getLog(partition);
-        int syncPartition = random.nextInt(SyncTopic.PARTITION_COUNT);
+        boolean longOutage = random.nextInt(2) == 0;
         switch (random.nextInt(36)) {
             case 0, 1, 2 -> log.electLeader();
             case 3, 4, 5 -> {
@@ -135,8 +135,14 @@ final class TranslationSimulation {
                 takeOver();
             }
             case 15 -> restartTranslator();
-            case 16, 17 -> site.compactSyncLog(syncPartition);
-            case 18 -> losePower(syncPartition);
+            case 16, 17 -> site.compactSyncLog();
+            case 18 -> losePower();
+            case 19 -> {
+                SimulatedLog syncLog = site.getSyncLog();
+                syncLog.setHealth(SimulatedLog.Health.LEADERLESS);
+                site.scheduler.schedule(
+                        Duration.ofSeconds(longOutage ? 10 : 2), () -> syncLog.setHealth(SimulatedLog.Health.WRITABLE));
+            }
             default -> {
                 return;
             }
@@ -144,8 +150,8 @@ final class TranslationSimulation {
         translatorWorker.requestUpdate();
     }
 
-    private void losePower(int syncPartition) {
-        site.getSyncLog(syncPartition).truncate(site.getSyncLog(syncPartition).getEndOffset() - random.nextInt(5));
+    private void losePower() {
+        site.getSyncLog().truncate(site.getSyncLog().getEndOffset() - random.nextInt(5));
         sinkWorker.process.kill();
         sinkWorker = site.startWorker();
         takeOver();
@@ -232,8 +238,7 @@ final class TranslationSimulation {
     private void checkTranslations() {
         assertThat(recorder).as("recorder after a takeover").isNotNull();
         if (random.nextInt(3) == 0) {
-            site.compactSyncLog(SyncTopic.SNAPSHOT_PARTITION);
-            site.compactSyncLog(SyncTopic.PROGRESS_PARTITION);
+            site.compactSyncLog();
             restartTranslator();
         }
         for (int count = 0; count < QUERIES_PER_ROUND; count++) {

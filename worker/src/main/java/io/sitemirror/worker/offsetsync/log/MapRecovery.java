@@ -33,6 +33,7 @@ public final class MapRecovery implements Cancellable {
     private final long maxEndOffset;
     private final Consumer<OffsetMapBuilder> onRecovered;
     private long copiedEndOffset = Long.MAX_VALUE;
+    private boolean skipsLongInterval;
     private boolean cancelled;
 
     /** Recovers the map up to {@code maxEndOffset} or the end of {@code leaderEpoch}, whichever is lower. */
@@ -51,6 +52,11 @@ public final class MapRecovery implements Cancellable {
 
     public void ignoreHeadersFrom(long offset) {
         copiedEndOffset = offset;
+    }
+
+    /** Leaves a long interval after the stored map unmapped, for a map that may be far behind the log. */
+    public void skipLongInterval() {
+        skipsLongInterval = true;
     }
 
     public void start(OffsetMap storedMap) {
@@ -123,7 +129,8 @@ public final class MapRecovery implements Cancellable {
             startOffset = Math.max(startOffset, prefix.copyEndOffset());
         }
         Replay replay = new Replay(storedMap, validMap, endOffset);
-        if (storedMap.segments().isEmpty() && endOffset - startOffset > MAX_REBUILT_OFFSET_COUNT) {
+        if ((skipsLongInterval || storedMap.segments().isEmpty())
+                && endOffset - startOffset > MAX_REBUILT_OFFSET_COUNT) {
             replay.replayEnds(startOffset);
         } else {
             replay.replayFrom(startOffset);

@@ -30,6 +30,9 @@ public final class PartitionReader {
         /** Receives the next record that has an origin header, and returns whether the scan should continue. */
         boolean onHeader(long copyOffset, OriginHeader header);
 
+        /** Receives the next transaction marker. */
+        default void onMarker() {}
+
         /** Returns whether to fetch again after a response that ended at {@code nextOffset}. */
         boolean shouldFetch(long nextOffset);
 
@@ -72,11 +75,16 @@ public final class PartitionReader {
     }
 
     void lookUpLogStart(Consumer<Long> onResult) {
+        lookUpOffset(LogReader.EARLIEST_TIMESTAMP, onResult);
+    }
+
+    /** See {@link LogReader#listOffset}. */
+    void lookUpOffset(long timestampMs, Consumer<Long> onResult) {
         startLookup(
                 onResult,
                 callback -> reader.listOffset(
                         partition.topicPartition(),
-                        LogReader.EARLIEST_TIMESTAMP,
+                        timestampMs,
                         IsolationLevel.READ_UNCOMMITTED,
                         callback,
                         this::reportProblem));
@@ -160,6 +168,9 @@ public final class PartitionReader {
                 if (batch.leaderEpoch() > maxLeaderEpoch) {
                     abort();
                     return;
+                }
+                if (batch.isMarker()) {
+                    listener.onMarker();
                 }
                 deliverHeaders(batch);
             }

@@ -4,20 +4,27 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable, bounded offset syncs of one copy.
  *
  * @param segments in copy order; empty until the stream has started
+ * @param losses in copy order; an entry may span several losses
  */
-public record OffsetMap(List<Segment> segments, SyncProgress progress) {
+public record OffsetMap(List<Segment> segments, List<RetentionLoss> losses, SyncProgress progress) {
+    public static final int MAX_LOSS_COUNT = 16;
     public static final int MAX_RANGE_COUNT = 32;
     public static final int MAX_SEGMENT_COUNT = 16;
     public static final OffsetMap EMPTY = new OffsetMap(
+            List.of(),
             List.of(),
             new SyncProgress(new SyncVersion(-1, -1, 0, 0), -1, 0, LogPosition.ofOffset(0), false, List.of(), null));
 
@@ -86,6 +93,31 @@ public record OffsetMap(List<Segment> segments, SyncProgress progress) {
         return new OriginPosition(segments.get(index).start().topicId(), end.leaderEpoch(), end.offset());
     }
 
+    /** Returns the gaps that a consumer at {@code copyOffset} has passed, in copy order. */
+    public List<OriginGap> getGapsBefore(long copyOffset) {
+        if (segments.size() <= 1 && losses.isEmpty()) {
+            return List.of();
+        }
+        return Stream.concat(
+                        IntStream.range(1, segments.size())
+                                .mapToObj(index -> Map.entry(
+                                        segments.get(index).copyOffset(),
+                                        new OriginGap(
+                                                /* start= */ getSegmentEnd(index - 1),
+                                                /* end= */ segments.get(index).start()))),
+                        losses.stream().map(loss -> Map.entry(loss.copyOffset(), loss.gap())))
+                .filter(entry -> entry.getKey() <= copyOffset)
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    /** Returns the copy offset after the last record, or 0. */
+    public long getRecordsEndOffset() {
+        OffsetRange last = getLastRange();
+        return last == null ? 0 : last.getCopyEndOffset();
+    }
+
     /** Returns the position after the last record, or null if the last segment has no record. */
     @Nullable
     OriginPosition getPositionAfterLastRecord() {
@@ -133,7 +165,7 @@ public record OffsetMap(List<Segment> segments, SyncProgress progress) {
         }
         ranges.addAll(update.ranges());
         RangeAccumulator.evictRanges(ranges, MAX_RANGE_COUNT);
-        return new OffsetMap(segments, withRanges(update, List.copyOf(ranges)));
+        return new OffsetMap(segments, losses, withRanges(update, List.copyOf(ranges)));
     }
 
     /** Returns the progress without the ranges that a reader which knows the copy up to {@code copyOffset} has. */
@@ -191,6 +223,9 @@ public record OffsetMap(List<Segment> segments, SyncProgress progress) {
                 getVersion().sequence());
         return new OffsetMap(
                 keptSegments,
+                losses.stream()
+                        .filter(loss -> loss.copyOffset() < copyEndOffset)
+                        .toList(),
                 new SyncProgress(version, progress.localLeaderEpoch(), copyEndOffset, originEnd, false, ranges, null));
     }
 

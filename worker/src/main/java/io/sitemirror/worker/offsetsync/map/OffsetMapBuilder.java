@@ -3,6 +3,7 @@ package io.sitemirror.worker.offsetsync.map;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Extends an {@link OffsetMap} with a copy's events, which come from its sink or from its headers, in log order. */
 public final class OffsetMapBuilder {
-    private final RangeAccumulator ranges;
+    private RangeAccumulator ranges;
+    private List<RetentionLoss> losses;
     private List<Segment> segments;
     private long segmentCount;
     private int localLeaderEpoch;
@@ -23,9 +25,8 @@ public final class OffsetMapBuilder {
     /** Continues {@code map}, which describes the local log as of {@code localLeaderEpoch}. */
     public OffsetMapBuilder(OffsetMap map, int localLeaderEpoch) {
         SyncProgress progress = map.progress();
-        OffsetRange lastRange = map.getLastRange();
-        this.ranges = new RangeAccumulator(
-                progress.ranges(), lastRange == null ? 0 : lastRange.getCopyEndOffset(), OffsetMap.MAX_RANGE_COUNT);
+        this.losses = map.losses();
+        this.ranges = new RangeAccumulator(progress.ranges(), map.getRecordsEndOffset(), OffsetMap.MAX_RANGE_COUNT);
         this.segments = map.segments();
         this.segmentCount = progress.version().segmentCount();
         this.localLeaderEpoch = localLeaderEpoch;
@@ -59,13 +60,7 @@ public final class OffsetMapBuilder {
     }
 
     public void startSegment(OriginPosition start) {
-        List<Segment> extended = new ArrayList<>(segments);
-        extended.add(new Segment(copyEndOffset, start, new LogPosition(originEndLeaderEpoch, originEndOffset)));
-        if (extended.size() > OffsetMap.MAX_SEGMENT_COUNT) {
-            extended.remove(0);
-        }
-        segments = List.copyOf(extended);
-        segmentCount++;
+        addSegment(new Segment(copyEndOffset, start, new LogPosition(originEndLeaderEpoch, originEndOffset)));
         ranges.closeRange();
         originEndLeaderEpoch = start.leaderEpoch();
         originEndOffset = start.offset();
@@ -124,6 +119,10 @@ public final class OffsetMapBuilder {
         if (position.offset() <= originEndOffset) {
             return false;
         }
+        OriginPosition previousEnd = recordsLost ? getOriginEnd() : null;
+        if (previousEnd != null) {
+            addLoss(new RetentionLoss(copyEndOffset, new OriginGap(previousEnd, position)));
+        }
         originEndLeaderEpoch = position.leaderEpoch();
         originEndOffset = position.offset();
         endsWithLoss |= recordsLost;
@@ -140,9 +139,33 @@ public final class OffsetMapBuilder {
         }
     }
 
+    /**
+     * Replaces all below {@code endOffset}, which follows a record, with {@code prefix}, which was recovered from more
+     * information. Does nothing if the log lost that record before the prefix was recovered.
+     */
+    public void replacePrefix(OffsetMapBuilder prefix, long endOffset) {
+        if (endOffset == 0 || prefix.ranges.getEmptyFromOffset() != endOffset) {
+            return;
+        }
+        OffsetMap prefixMap = prefix.build(0, 0, 0).truncateTo(endOffset);
+        OffsetMapBuilder merged = new OffsetMapBuilder(prefixMap, localLeaderEpoch);
+        segments.stream().filter(segment -> segment.copyOffset() >= endOffset).forEach(merged::addSegment);
+        losses.stream().filter(loss -> loss.copyOffset() >= endOffset).forEach(merged::addLoss);
+        List<OffsetRange> allRanges = new ArrayList<>(prefixMap.progress().ranges());
+        ranges.getRanges().stream()
+                .filter(range -> range.copyOffset() >= endOffset)
+                .forEach(allRanges::add);
+        RangeAccumulator.evictRanges(allRanges, OffsetMap.MAX_RANGE_COUNT);
+        ranges = new RangeAccumulator(allRanges, ranges.getEmptyFromOffset(), OffsetMap.MAX_RANGE_COUNT);
+        segments = merged.segments;
+        segmentCount = merged.segmentCount;
+        losses = merged.losses;
+    }
+
     public OffsetMap build(int fenceLeaderEpoch, long fenceOffset, long sequence) {
         return new OffsetMap(
                 segments,
+                losses,
                 new SyncProgress(
                         new SyncVersion(fenceLeaderEpoch, fenceOffset, segmentCount, sequence),
                         localLeaderEpoch,
@@ -155,5 +178,35 @@ public final class OffsetMapBuilder {
 
     private Uuid getOriginTopicId() {
         return segments.get(segments.size() - 1).start().topicId();
+    }
+
+    private void addSegment(Segment segment) {
+        List<Segment> extended = new ArrayList<>(segments);
+        extended.add(segment);
+        if (extended.size() > OffsetMap.MAX_SEGMENT_COUNT) {
+            extended.remove(0);
+        }
+        segments = List.copyOf(extended);
+        segmentCount++;
+    }
+
+    /** Extends the last loss if no record separates the two, or if the list is full. That can only cause repeats. */
+    private void addLoss(RetentionLoss loss) {
+        List<RetentionLoss> extended = new ArrayList<>(losses);
+        RetentionLoss last = losses.isEmpty() ? null : losses.get(losses.size() - 1);
+        if (last != null
+                && last.gap().end().topicId().equals(loss.gap().end().topicId())
+                && last.gap().end().offset() <= loss.gap().start().offset()
+                && (last.copyOffset() >= ranges.getEmptyFromOffset() || losses.size() == OffsetMap.MAX_LOSS_COUNT)) {
+            extended.set(
+                    losses.size() - 1,
+                    new RetentionLoss(
+                            last.copyOffset(),
+                            new OriginGap(last.gap().start(), loss.gap().end())));
+        } else {
+            extended.add(loss);
+        }
+        losses =
+                List.copyOf(extended.subList(Math.max(0, extended.size() - OffsetMap.MAX_LOSS_COUNT), extended.size()));
     }
 }

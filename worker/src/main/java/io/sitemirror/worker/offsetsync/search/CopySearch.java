@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync.search;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
@@ -11,13 +12,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds positions in a validated offset map. A null result means that headers are being read. */
 public record CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
-    /** Returns the position after the last record below {@code offset}, which is at most the map's end. */
+    /**
+     * Returns the position after the last known record below {@code offset}, which is at most the map's end. The result
+     * is not exact if compaction could have removed a later record below that offset.
+     */
     @Nullable
-    public OriginPosition findOriginPosition(long offset) {
+    public ConvertedCommit convertOffset(long offset) {
         RangeSplit split = findSplit(new SplitQuery.AtCopyOffset(offset));
         if (split == null) {
             return null;
         }
+        OriginPosition position = getOriginPosition(split, offset);
+        OffsetRange next = split.next();
+        boolean exact = next == null
+                || offset <= split.getUnmappedStartOffset(log.getStartOffset())
+                || next.originOffset() == position.offset();
+        return new ConvertedCommit(position, exact, map.getGapsBefore(offset));
+    }
+
+    /** Converts {@code offset}, given the range with the last record below it. */
+    public ConvertedCommit convertOffset(long offset, OffsetRange previous) {
+        return new ConvertedCommit(
+                getOriginPosition(new RangeSplit(previous, previous), offset), true, map.getGapsBefore(offset));
+    }
+
+    private OriginPosition getOriginPosition(RangeSplit split, long offset) {
         OffsetRange previous = split.previous();
         int lastSegmentIndex = map.segments().size() - 1;
         long readEndOffset = previous == null ? 0 : Math.min(offset, previous.getCopyEndOffset());
@@ -52,12 +71,7 @@ public record CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
                     ? log.createPosition(map.progress().copyEndOffset(), Kind.CLAMPED)
                     : log.createPosition(0, Kind.DIVERGED);
         }
-        SplitQuery query = new SplitQuery.AtOriginPosition(
-                position,
-                map.segments().get(segmentIndex).copyOffset(),
-                segmentIndex == map.segments().size() - 1
-                        ? Long.MAX_VALUE
-                        : map.segments().get(segmentIndex + 1).copyOffset());
+        SplitQuery query = createQuery(position, segmentIndex);
         RangeSplit split = findSplit(query);
         if (split == null) {
             return null;
@@ -89,12 +103,22 @@ public record CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
         return followsDeletedRecords && originOffset > position.offset() ? Kind.RAISED : Kind.EXACT;
     }
 
-    private @Nullable RangeSplit findSplit(SplitQuery query) {
+    SplitQuery.AtOriginPosition createQuery(OriginPosition position, int segmentIndex) {
+        return new SplitQuery.AtOriginPosition(
+                position,
+                map.segments().get(segmentIndex).copyOffset(),
+                segmentIndex == map.segments().size() - 1
+                        ? Long.MAX_VALUE
+                        : map.segments().get(segmentIndex + 1).copyOffset());
+    }
+
+    @Nullable
+    RangeSplit findSplit(SplitQuery query) {
         return headers.resolveSplit(query, RangeSplit.find(map.progress().ranges(), query));
     }
 
     /** Returns the first segment of the position's topic that reaches the position, else its last one, else -1. */
-    private int findSegmentIndex(OriginPosition position) {
+    int findSegmentIndex(OriginPosition position) {
         int result = -1;
         for (int index = 0; index < map.segments().size(); index++) {
             OriginPosition end = map.getSegmentEnd(index);

@@ -1,5 +1,9 @@
 package io.sitemirror.worker.offsetsync.service;
 
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.MetadataLeaderEpochs;
@@ -32,14 +36,17 @@ public final class OffsetSyncs implements AutoCloseable {
     private final KafkaEventLoop eventLoop;
     private final BrokerSyncTopic topic;
     private final SyncStore store;
+    private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
     private final ProblemRegistry problems;
 
     private OffsetSyncs(
+            ObservableValue<MirrorConfig> config,
             KafkaClients clients,
             InternalTopics internalTopics,
             ObservableValue<TopicCatalog> catalog,
             ProblemRegistry problems) {
+        this.config = config;
         this.catalog = catalog;
         this.problems = problems;
         eventLoop = clients.startEventLoop("offset-syncs");
@@ -49,16 +56,28 @@ public final class OffsetSyncs implements AutoCloseable {
 
     /** Starts loading the stored syncs in the background. */
     public static OffsetSyncs start(
+            ObservableValue<MirrorConfig> config,
             KafkaClients clients,
             InternalTopics internalTopics,
             ObservableValue<TopicCatalog> catalog,
             ProblemRegistry problems) {
-        return new OffsetSyncs(clients, internalTopics, catalog, problems);
+        return new OffsetSyncs(config, clients, internalTopics, catalog, problems);
     }
 
     /** Returns a recorder for the thread of {@code scheduler}, to which {@code reader} belongs. */
     public SyncRecorder createRecorder(Scheduler scheduler, LogReader reader) {
-        return new BatchingSyncRecorder(scheduler, reader, store, problems);
+        BatchingSyncRecorder recorder = new BatchingSyncRecorder(scheduler, reader, store, problems);
+        recorder.setStartsAtEarliest(copy ->
+                config.get().topics().getRule(copy.origin().name()).start().equals(StartPosition.EARLIEST));
+        return recorder;
+    }
+
+    /** Also writes the first release's topic whenever {@code site} has a worker of that release. */
+    public void followAssignments(String site, Membership membership) {
+        membership.getAssignments().subscribe(eventLoop, assignments -> {
+            SiteAssignment assignment = assignments.get(site);
+            store.setLegacyWorkers(assignment != null && assignment.hasLegacyWorkers());
+        });
     }
 
     /** Returns a translator for the thread of {@code callerLoop}, to which {@code reader} belongs. */

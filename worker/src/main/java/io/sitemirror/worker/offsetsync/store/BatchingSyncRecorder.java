@@ -2,12 +2,14 @@ package io.sitemirror.worker.offsetsync.store;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.offsetsync.log.MapRecovery;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
+import io.sitemirror.worker.offsetsync.log.TrailingMarkerCheck;
 import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.map.LastRecord;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
@@ -16,27 +18,26 @@ import io.sitemirror.worker.offsetsync.map.SyncProgress;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicIdPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the progress of all changed partitions in one batch per progress interval, and a partition's
+ * Stores the progress of all changed partitions in one batch per shard and progress interval, and a partition's
  * snapshot at a takeover, at a new segment, and within {@link #SNAPSHOT_INTERVAL} of any other change.
  */
 public final class BatchingSyncRecorder implements SyncRecorder {
     static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(10);
-    private static final long MIN_PROGRESS_INTERVAL_MS = 200;
-    private static final long MAX_PROGRESS_INTERVAL_MS = 1_000;
-    /** Every worker reads all of its site's progress from one broker. */
-    private static final long MAX_SITE_ENTRIES_PER_MS = 75;
-
     private final Scheduler scheduler;
     private final LogReader reader;
     private final SyncStore store;
@@ -45,7 +46,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
     /** Final snapshots that may not be in the store yet when this worker fences their partitions again. */
     private final Map<CopyId, OffsetMap> closedMaps = new HashMap<>();
 
-    private boolean indexLoaded;
+    private final BitSet loadedShards = new BitSet();
+    private Predicate<RemoteTopic> startsAtEarliest = topic -> false;
 
     public BatchingSyncRecorder(Scheduler scheduler, LogReader reader, SyncStore store, ProblemRegistry problems) {
         this.scheduler = scheduler;
@@ -54,15 +56,25 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         this.problems = problems;
     }
 
+    /** Sets the topics whose start position need not be stored, because it is the origin's log start. */
+    public void setStartsAtEarliest(Predicate<RemoteTopic> predicate) {
+        startsAtEarliest = predicate;
+    }
+
     @Override
     public void findStoredTail(TopicIdPartition partition, Consumer<@Nullable StoredTail> onResult) {
-        if (indexLoaded) {
-            onResult.accept(getLatestMap(CopyId.of(partition)).getStoredTail());
+        int shard = store.getShard(partition.topicPartition());
+        AtomicBoolean answered = new AtomicBoolean();
+        Runnable answer = () -> {
+            loadedShards.set(shard);
+            if (!answered.getAndSet(true)) {
+                onResult.accept(getLatestMap(CopyId.of(partition)).getStoredTail());
+            }
+        };
+        if (loadedShards.get(shard)) {
+            answer.run();
         } else {
-            store.runWhenCaughtUp(scheduler, () -> {
-                indexLoaded = true;
-                findStoredTail(partition, onResult);
-            });
+            store.runWhenLoaded(shard, scheduler, answer, answer);
         }
     }
 
@@ -73,20 +85,10 @@ public final class BatchingSyncRecorder implements SyncRecorder {
             int fenceLeaderEpoch,
             long copiedEndOffset,
             Consumer<PartitionRecorder> onOpen) {
-        CopyId copy = CopyId.of(partition);
-        MapRecovery recovery = new MapRecovery(
-                new PartitionReader(scheduler, reader, partition, problems),
-                store.getCatalog().findAdoptedPrefix(partition),
-                fenceLeaderEpoch,
-                fenceOffset + 1,
-                builder -> {
-                    OpenPartition opened = new OpenPartition(copy, fenceLeaderEpoch, fenceOffset, builder);
-                    opened.writeSnapshot();
-                    onOpen.accept(opened);
-                });
-        recovery.ignoreHeadersFrom(copiedEndOffset);
-        store.runWhenCaughtUp(scheduler, () -> recovery.start(getLatestMap(copy)));
-        return recovery;
+        Takeover takeover =
+                new Takeover(partition, new LogPosition(fenceLeaderEpoch, fenceOffset), copiedEndOffset, onOpen);
+        store.runWhenCaughtUp(takeover.shard, scheduler, takeover::recoverStoredMap, takeover::recoverFromLog);
+        return takeover;
     }
 
     private OffsetMap getLatestMap(CopyId copy) {
@@ -95,13 +97,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         return closedMap.isAfter(storedMap) ? closedMap : storedMap;
     }
 
-    private Duration getProgressInterval() {
-        long intervalMs = store.getIndex().getCopyCount() / MAX_SITE_ENTRIES_PER_MS;
-        return Duration.ofMillis(Math.min(Math.max(MIN_PROGRESS_INTERVAL_MS, intervalMs), MAX_PROGRESS_INTERVAL_MS));
-    }
-
     private void writeProgress() {
-        List<Map.Entry<CopyId, SyncProgress>> entries = new ArrayList<>(changedPartitions.size());
+        Map<Integer, List<Map.Entry<CopyId, SyncProgress>>> entries = new HashMap<>();
         List<OpenPartition> snapshotPartitions = new ArrayList<>();
         // A stored batch has one message per topic.
         List<OpenPartition> groupedPartitions = new ArrayList<>(changedPartitions.size());
@@ -110,7 +107,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
                 .values()
                 .forEach(groupedPartitions::addAll);
         for (OpenPartition partition : groupedPartitions) {
-            entries.add(Map.entry(partition.copy, partition.takeProgress()));
+            entries.computeIfAbsent(partition.shard, unused -> new ArrayList<>())
+                    .add(Map.entry(partition.copy, partition.takeProgress()));
             if (!partition.snapshotScheduled) {
                 partition.snapshotScheduled = true;
                 snapshotPartitions.add(partition);
@@ -118,13 +116,112 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         }
         // With one timer, the snapshots share a request.
         scheduler.schedule(
-                SNAPSHOT_INTERVAL.minus(getProgressInterval()),
+                SNAPSHOT_INTERVAL.minus(store.getProgressInterval()),
                 () -> snapshotPartitions.forEach(OpenPartition::writeScheduledSnapshot));
         changedPartitions.clear();
         store.writeProgress(entries);
     }
 
+    /**
+     * Opens one copy. If its syncs are unavailable and the log alone proves the resume position, it opens a provisional
+     * recorder, which stores nothing until the stored map has been merged into it.
+     */
+    private final class Takeover implements Cancellable {
+        private final TopicIdPartition partition;
+        private final CopyId copy;
+        private final int shard;
+        private final LogPosition fence;
+        private final long copiedEndOffset;
+        private final Consumer<PartitionRecorder> onOpen;
+        private final PartitionReader storedMapReader;
+        private final PartitionReader logOnlyReader;
+        private @Nullable OpenPartition opened;
+        private boolean recovering;
+        private boolean stopped;
+
+        Takeover(
+                TopicIdPartition partition,
+                LogPosition fence,
+                long copiedEndOffset,
+                Consumer<PartitionRecorder> onOpen) {
+            this.partition = partition;
+            this.copy = CopyId.of(partition);
+            this.shard = store.getShard(partition.topicPartition());
+            this.fence = fence;
+            this.copiedEndOffset = copiedEndOffset;
+            this.onOpen = onOpen;
+            this.storedMapReader = new PartitionReader(scheduler, reader, partition, problems);
+            this.logOnlyReader = new PartitionReader(scheduler, reader, partition, problems);
+        }
+
+        @Override
+        public void cancel() {
+            if (opened == null) {
+                stopRecovery();
+            }
+        }
+
+        void stopRecovery() {
+            stopped = true;
+            storedMapReader.cancelOperations();
+            logOnlyReader.cancelOperations();
+        }
+
+        void recoverStoredMap() {
+            if (stopped) {
+                return;
+            }
+            recovering = true;
+            logOnlyReader.cancelOperations();
+            createRecovery(storedMapReader, builder -> {
+                        if (opened == null) {
+                            OpenPartition recorder = new OpenPartition(this, builder);
+                            opened = recorder;
+                            recorder.startStoring();
+                            onOpen.accept(recorder);
+                        } else {
+                            opened.builder.replacePrefix(builder, opened.recoveredRecordsEndOffset);
+                            opened.startStoring();
+                        }
+                    })
+                    .start(getLatestMap(copy));
+        }
+
+        void recoverFromLog() {
+            if (stopped || recovering) {
+                return;
+            }
+            recovering = true;
+            MapRecovery recovery = createRecovery(logOnlyReader, builder -> {
+                OffsetMap map = builder.build(fence.leaderEpoch(), fence.offset(), 0);
+                RemoteTopic topic = store.getCatalog().remoteTopics().get(partition.topic());
+                if (!map.segments().isEmpty() || (topic != null && startsAtEarliest.test(topic))) {
+                    TrailingMarkerCheck.start(logOnlyReader, map.getRecordsEndOffset(), fence, () -> {
+                        opened = new OpenPartition(this, builder);
+                        onOpen.accept(opened);
+                    });
+                }
+            });
+            recovery.skipLongInterval();
+            recovery.start(getLatestMap(copy));
+        }
+
+        private MapRecovery createRecovery(PartitionReader partitionReader, Consumer<OffsetMapBuilder> onRecovered) {
+            MapRecovery recovery = new MapRecovery(
+                    partitionReader,
+                    store.getCatalog().findAdoptedPrefix(partition),
+                    fence.leaderEpoch(),
+                    fence.offset() + 1,
+                    onRecovered);
+            recovery.ignoreHeadersFrom(copiedEndOffset);
+            return recovery;
+        }
+    }
+
     private final class OpenPartition implements PartitionRecorder {
+        private final Takeover takeover;
+        private final int shard;
+        private final long recoveredRecordsEndOffset;
         private final CopyId copy;
         private final int fenceLeaderEpoch;
         private final long fenceOffset;
@@ -136,10 +233,17 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         private boolean snapshotOutdated;
         private boolean snapshotScheduled;
 
-        OpenPartition(CopyId copy, int fenceLeaderEpoch, long fenceOffset, OffsetMapBuilder builder) {
-            this.copy = copy;
-            this.fenceLeaderEpoch = fenceLeaderEpoch;
-            this.fenceOffset = fenceOffset;
+        private boolean provisional = true;
+        private @Nullable RangeArchiver archiver;
+
+        OpenPartition(Takeover takeover, OffsetMapBuilder builder) {
+            this.takeover = takeover;
+            this.shard = takeover.shard;
+            this.copy = takeover.copy;
+            this.fenceLeaderEpoch = takeover.fence.leaderEpoch();
+            this.fenceOffset = takeover.fence.offset();
+            this.recoveredRecordsEndOffset =
+                    builder.build(fenceLeaderEpoch, fenceOffset, 0).getRecordsEndOffset();
             this.builder = builder;
             this.storedEndOffset = getLatestMap(copy).progress().copyEndOffset();
             this.reportedEndOffset = fenceOffset;
@@ -176,6 +280,9 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         @Override
         public void recordAppend(long copyOffset, int originLeaderEpoch, long originOffset) {
             builder.addRecord(copyOffset, originLeaderEpoch, originOffset);
+            if (archiver != null) {
+                archiver.addRecord(copyOffset, originLeaderEpoch, originOffset);
+            }
         }
 
         @Override
@@ -187,6 +294,9 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         @Override
         public void recordCopyEnd(long copyEndOffset, int localLeaderEpoch) {
             builder.advanceCopyEnd(copyEndOffset, localLeaderEpoch);
+            if (archiver != null) {
+                archiver.storeFullBlocks(localLeaderEpoch);
+            }
             markChanged();
         }
 
@@ -200,12 +310,13 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         @Override
         public void recordLoss(OriginPosition nextPosition) {
             if (builder.advanceOriginEnd(nextPosition, true)) {
-                markChanged();
+                writeSnapshot();
             }
         }
 
         @Override
         public void close() {
+            takeover.stopRecovery();
             if (snapshotOutdated) {
                 OffsetMap map = writeSnapshot();
                 closedMaps.put(copy, map);
@@ -213,11 +324,24 @@ public final class BatchingSyncRecorder implements SyncRecorder {
             }
         }
 
+        private void startStoring() {
+            provisional = false;
+            OffsetMap map = writeSnapshot();
+            RemoteTopic topic = store.getCatalog().remoteTopics().get(takeover.partition.topic());
+            if (topic != null && topic.origin().isCompacted()) {
+                archiver = new RangeArchiver(
+                        map, store.getArchive().findLastBlock(copy), block -> store.writeBlock(shard, copy, block));
+            }
+        }
+
         private void markChanged() {
+            if (provisional) {
+                return;
+            }
             if (!progressPending) {
                 progressPending = true;
                 if (changedPartitions.isEmpty()) {
-                    scheduler.schedule(getProgressInterval(), BatchingSyncRecorder.this::writeProgress);
+                    scheduler.schedule(store.getProgressInterval(), BatchingSyncRecorder.this::writeProgress);
                 }
                 changedPartitions.add(this);
             }
@@ -241,7 +365,12 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         private OffsetMap writeSnapshot() {
             snapshotOutdated = false;
             OffsetMap map = buildNextVersion();
-            store.writeSnapshot(copy, map);
+            if (archiver != null) {
+                archiver.storeOpenBlock();
+            }
+            if (!provisional) {
+                store.writeSnapshot(shard, copy, map);
+            }
             return map;
         }
 

@@ -1,26 +1,32 @@
 package io.sitemirror.worker.offsetsync.store;
 
+import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.metadata.TopicLister;
 import io.sitemirror.worker.kafka.produce.AppendListener;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
-import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.topic.admin.InternalTopics;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.BufferExhaustedException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +35,14 @@ import org.jspecify.annotations.Nullable;
  * make brokers recreate a deleted topic with their default partition count and cleanup policy.
  */
 public final class BrokerSyncTopic implements SyncTopic {
-    /** Small segments bound what a restarted worker reads; the lag lets running workers read each progress batch. */
-    private static final Map<String, String> TOPIC_CONFIGS = Map.of(
-            TopicConfig.SEGMENT_BYTES_CONFIG,
-            Integer.toString(8 << 20),
-            TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
-            "15000");
+    /** Small segments bound what a restarted worker reads. */
+    private static final int SEGMENT_BYTES = 1 << 20;
+
+    private static final int LEGACY_SEGMENT_BYTES = 8 << 20;
+
+    /** Lets running workers read each progress batch. */
+    private static final String COMPACTION_LAG_MS = "15000";
+
     /** Records carry versions, so the duplicates of a producer without idempotence are harmless. */
     private static final ProducerIdentity NO_PRODUCER = new ProducerIdentity("", -1, (short) -1);
 
@@ -42,7 +50,7 @@ public final class BrokerSyncTopic implements SyncTopic {
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);
     private static final Duration DELIVERY_TIMEOUT = BatchingSyncRecorder.SNAPSHOT_INTERVAL;
     private static final int MAX_BATCH_BYTES = 900_000;
-    private static final int MAX_QUEUED_BYTES = 32 << 20;
+    private static final int MAX_QUEUED_BYTES = 2 << 20;
     private static final Header[] NO_HEADERS = {};
 
     private record PendingRecord(
@@ -52,31 +60,49 @@ public final class BrokerSyncTopic implements SyncTopic {
         }
     }
 
-    private final Scheduler scheduler;
+    private final KafkaEventLoop scheduler;
     private final ProduceClient client;
     private final InternalTopics internalTopics;
-    private final List<PartitionQueue> queues =
-            List.of(new PartitionQueue(SNAPSHOT_PARTITION), new PartitionQueue(PROGRESS_PARTITION));
-    private volatile Uuid topicId = Uuid.ZERO_UUID;
+    private final Map<TopicPartition, PartitionQueue> queues = new HashMap<>();
+    private final Map<String, Uuid> topicIds = new ConcurrentHashMap<>();
     private Runnable onIdle = () -> {};
 
-    public BrokerSyncTopic(Scheduler scheduler, ProduceClient client, InternalTopics internalTopics) {
+    public BrokerSyncTopic(KafkaEventLoop scheduler, ProduceClient client, InternalTopics internalTopics) {
         this.scheduler = scheduler;
         this.client = client;
         this.internalTopics = internalTopics;
     }
 
     @Override
-    public void ensureExists(Consumer<Uuid> onReady) {
-        internalTopics.ensureTopic(NAME, PARTITION_COUNT, TOPIC_CONFIGS).thenAccept(description -> {
-            topicId = description.topicId();
-            onReady.accept(description.topicId());
-        });
+    public void findTopic(String name, boolean create, Consumer<@Nullable Uuid> onResult) {
+        if (!create) {
+            FaultHandler.guardStage(new TopicLister(scheduler).listTopics().whenComplete((topics, failure) -> {
+                if (failure == null) {
+                    onResult.accept(topics.containsKey(name) ? topics.get(name).topicId() : null);
+                } else {
+                    scheduler.schedule(RETRY_BACKOFF, () -> findTopic(name, false, onResult));
+                }
+            }));
+            return;
+        }
+        boolean legacy = name.equals(LEGACY_NAME);
+        Map<String, String> configs = Map.of(
+                TopicConfig.SEGMENT_BYTES_CONFIG,
+                Integer.toString(legacy ? LEGACY_SEGMENT_BYTES : SEGMENT_BYTES),
+                TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
+                COMPACTION_LAG_MS);
+        FaultHandler.guardStage(internalTopics
+                .ensureTopic(name, legacy ? LEGACY_PARTITION_COUNT : PARTITION_COUNT, configs)
+                .thenAccept(description -> {
+                    topicIds.put(name, description.topicId());
+                    onResult.accept(description.topicId());
+                }));
     }
 
     @Override
-    public void append(int partition, byte[] key, byte @Nullable [] value, Consumer<@Nullable Exception> onCompletion) {
-        queues.get(partition)
+    public void append(
+            TopicPartition partition, byte[] key, byte @Nullable [] value, Consumer<@Nullable Exception> onCompletion) {
+        queues.computeIfAbsent(partition, PartitionQueue::new)
                 .addRecord(new PendingRecord(
                         ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value), onCompletion));
     }
@@ -92,14 +118,14 @@ public final class BrokerSyncTopic implements SyncTopic {
     }
 
     private void notifyIfIdle() {
-        if (queues.stream().noneMatch(queue -> queue.sending)) {
+        if (queues.values().stream().noneMatch(queue -> queue.sending)) {
             onIdle.run();
         }
     }
 
     /** Keeps one batch in flight, which preserves the order of a key's records. */
     private final class PartitionQueue implements AppendListener {
-        private final int partition;
+        private final TopicPartition partition;
         private final Queue<PendingRecord> queued = new ArrayDeque<>();
         private final List<PendingRecord> inFlight = new ArrayList<>();
         private int queuedBytes;
@@ -107,14 +133,14 @@ public final class BrokerSyncTopic implements SyncTopic {
         private long deadlineNanos;
         private boolean sending;
 
-        PartitionQueue(int partition) {
+        PartitionQueue(TopicPartition partition) {
             this.partition = partition;
         }
 
         void addRecord(PendingRecord record) {
             if (queuedBytes > MAX_QUEUED_BYTES) {
                 record.onCompletion()
-                        .accept(new BufferExhaustedException(queuedBytes + " bytes are queued for " + NAME));
+                        .accept(new BufferExhaustedException(queuedBytes + " bytes are queued for " + partition));
                 return;
             }
             queued.add(record);
@@ -156,12 +182,16 @@ public final class BrokerSyncTopic implements SyncTopic {
         }
 
         private void sendBatch() {
+            Uuid topicId = topicIds.get(partition.topic());
+            if (topicId == null) {
+                onRejected(new UnknownTopicOrPartitionException("Topic " + partition.topic() + " is being created"));
+                return;
+            }
             ProduceBatch.Builder batch =
                     new ProduceBatch.Builder(NO_PRODUCER, -1, "none", ProduceBatch.HEADER_SIZE + inFlightBytes);
             long timestamp = scheduler.getCurrentTimeMillis();
             inFlight.forEach(record -> batch.addRecord(timestamp, record.key(), record.value(), NO_HEADERS));
-            client.createAppender(new TopicIdPartition(topicId, partition, NAME))
-                    .append(batch.build(), this);
+            client.createAppender(new TopicIdPartition(topicId, partition)).append(batch.build(), this);
         }
 
         private void finishBatch(@Nullable KafkaException error) {

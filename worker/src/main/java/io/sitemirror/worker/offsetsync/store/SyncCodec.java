@@ -1,22 +1,27 @@
 package io.sitemirror.worker.offsetsync.store;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.map.LastRecord;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
+import io.sitemirror.worker.offsetsync.map.RetentionLoss;
 import io.sitemirror.worker.offsetsync.map.Segment;
 import io.sitemirror.worker.offsetsync.map.SyncProgress;
 import io.sitemirror.worker.offsetsync.map.SyncVersion;
+import io.sitemirror.worker.proto.StoredRangeBlock;
 import io.sitemirror.worker.proto.StoredSyncBatch;
 import io.sitemirror.worker.proto.StoredSyncProgress;
 import io.sitemirror.worker.proto.StoredSyncSegment;
 import io.sitemirror.worker.proto.StoredSyncSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
@@ -25,6 +30,9 @@ import org.apache.kafka.common.Uuid;
 final class SyncCodec {
     private static final byte FORMAT_VERSION = 1;
     private static final int KEY_SIZE = 21;
+
+    /** A snapshot's key followed by a slot. */
+    static final int BLOCK_KEY_SIZE = KEY_SIZE + 1;
     /** Leaves room for sums of offsets without overflow. */
     private static final long MAX_OFFSET = 1L << 61;
 
@@ -42,7 +50,7 @@ final class SyncCodec {
 
     static CopyId decodeKey(ByteBuffer key) throws InvalidProtocolBufferException {
         ByteBuffer buffer = key.duplicate();
-        checkBounds("key size", buffer.remaining(), KEY_SIZE, KEY_SIZE);
+        checkBounds("key size", buffer.remaining(), KEY_SIZE, BLOCK_KEY_SIZE);
         checkFormatVersion(buffer.get());
         return new CopyId(new Uuid(buffer.getLong(), buffer.getLong()), buffer.getInt());
     }
@@ -50,16 +58,23 @@ final class SyncCodec {
     static byte[] encodeSnapshot(OffsetMap map) {
         StoredSyncSnapshot.Builder snapshot = StoredSyncSnapshot.newBuilder().setFormatVersion(FORMAT_VERSION);
         encodeProgress(map.progress(), snapshot.getProgressBuilder());
-        for (Segment segment : map.segments()) {
-            snapshot.addSegments(StoredSyncSegment.newBuilder()
-                    .setCopyOffset(segment.copyOffset())
-                    .setOriginTopicId(TopicIds.toProto(segment.start().topicId()))
-                    .setStartLeaderEpoch(segment.start().leaderEpoch())
-                    .setStartOffset(segment.start().offset())
-                    .setPreviousEndLeaderEpoch(segment.previousEnd().leaderEpoch())
-                    .setPreviousEndOffset(segment.previousEnd().offset()));
+        map.segments().forEach(segment -> snapshot.addSegments(encodeSegment(segment)));
+        for (RetentionLoss loss : map.losses()) {
+            OriginPosition start = loss.gap().start();
+            snapshot.addLosses(encodeSegment(new Segment(
+                    loss.copyOffset(), loss.gap().end(), new LogPosition(start.leaderEpoch(), start.offset()))));
         }
         return snapshot.build().toByteArray();
+    }
+
+    private static StoredSyncSegment.Builder encodeSegment(Segment segment) {
+        return StoredSyncSegment.newBuilder()
+                .setCopyOffset(segment.copyOffset())
+                .setOriginTopicId(TopicIds.toProto(segment.start().topicId()))
+                .setStartLeaderEpoch(segment.start().leaderEpoch())
+                .setStartOffset(segment.start().offset())
+                .setPreviousEndLeaderEpoch(segment.previousEnd().leaderEpoch())
+                .setPreviousEndOffset(segment.previousEnd().offset());
     }
 
     static OffsetMap decodeSnapshot(ByteBuffer value) throws InvalidProtocolBufferException {
@@ -67,9 +82,25 @@ final class SyncCodec {
         checkFormatVersion(snapshot.getFormatVersion());
         SyncProgress progress = decodeProgress(new ValueReader(snapshot.getProgress()));
         checkBounds("segment count", snapshot.getSegmentsCount(), 0, OffsetMap.MAX_SEGMENT_COUNT);
+        checkBounds("loss count", snapshot.getLossesCount(), 0, OffsetMap.MAX_LOSS_COUNT);
+        List<RetentionLoss> losses = decodeSegments(snapshot.getLossesList(), progress).stream()
+                .map(loss -> new RetentionLoss(
+                        loss.copyOffset(),
+                        new OriginGap(
+                                new OriginPosition(
+                                        loss.start().topicId(),
+                                        loss.previousEnd().leaderEpoch(),
+                                        loss.previousEnd().offset()),
+                                loss.start())))
+                .toList();
+        return new OffsetMap(decodeSegments(snapshot.getSegmentsList(), progress), losses, progress);
+    }
+
+    private static List<Segment> decodeSegments(List<StoredSyncSegment> stored, SyncProgress progress)
+            throws InvalidProtocolBufferException {
         List<Segment> segments = new ArrayList<>();
         long copyOffset = 0;
-        for (StoredSyncSegment segment : snapshot.getSegmentsList()) {
+        for (StoredSyncSegment segment : stored) {
             copyOffset = checkBounds("segment offset", segment.getCopyOffset(), copyOffset, progress.copyEndOffset());
             segments.add(new Segment(
                     copyOffset,
@@ -79,7 +110,40 @@ final class SyncCodec {
                             checkBounds("start offset", segment.getStartOffset(), 0, MAX_OFFSET)),
                     new LogPosition(segment.getPreviousEndLeaderEpoch(), segment.getPreviousEndOffset())));
         }
-        return new OffsetMap(List.copyOf(segments), progress);
+        return List.copyOf(segments);
+    }
+
+    static byte[] encodeBlockKey(CopyId copy, int slot) {
+        byte[] key = Arrays.copyOf(encodeKey(copy), BLOCK_KEY_SIZE);
+        key[KEY_SIZE] = (byte) slot;
+        return key;
+    }
+
+    static int decodeSlot(ByteBuffer blockKey) {
+        return Byte.toUnsignedInt(blockKey.get(blockKey.position() + KEY_SIZE));
+    }
+
+    static byte[] encodeBlock(RangeBlock block) {
+        StoredRangeBlock.Builder stored = StoredRangeBlock.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setSequence(block.sequence())
+                .setLocalLeaderEpoch(block.localLeaderEpoch());
+        OffsetRange last = block.getLastRange();
+        stored.getRangesBuilder().addValues(last.getCopyEndOffset()).addValues(last.getOriginEndOffset());
+        encodeRanges(block.ranges(), last.getCopyEndOffset(), last.getOriginEndOffset(), stored.getRangesBuilder());
+        return stored.build().toByteArray();
+    }
+
+    static RangeBlock decodeBlock(ByteString value) throws InvalidProtocolBufferException {
+        StoredRangeBlock stored = StoredRangeBlock.parseFrom(value);
+        checkFormatVersion(stored.getFormatVersion());
+        ValueReader values = new ValueReader(stored.getRanges());
+        long copyEndOffset = values.readBounded("copy end offset", 0, MAX_OFFSET);
+        long originEndOffset = values.readBounded("origin end offset", 0, MAX_OFFSET);
+        List<OffsetRange> ranges = decodeRanges(values, copyEndOffset, originEndOffset, RangeBlock.MAX_RANGE_COUNT);
+        checkBounds("range count", ranges.size(), 1, RangeBlock.MAX_RANGE_COUNT);
+        return new RangeBlock(
+                checkBounds("sequence", stored.getSequence(), 0, MAX_OFFSET), stored.getLocalLeaderEpoch(), ranges);
     }
 
     /** Consecutive entries of one topic share its ID. */
@@ -126,17 +190,7 @@ final class SyncCodec {
         output.addValues(progress.originEnd().leaderEpoch());
         output.addValues(originOffset);
         output.addValues(progress.endsWithLoss() ? 1 : 0);
-        output.addValues(progress.ranges().size());
-        for (int index = progress.ranges().size() - 1; index >= 0; index--) {
-            OffsetRange range = progress.ranges().get(index);
-            output.addValues(copyOffset - range.getCopyEndOffset());
-            output.addValues(originOffset - range.getOriginEndOffset());
-            output.addValues(range.recordCount());
-            output.addValues(range.copyOffset() - range.emptyFromOffset());
-            output.addValues(range.originLeaderEpoch());
-            copyOffset = range.copyOffset();
-            originOffset = range.originOffset();
-        }
+        encodeRanges(progress.ranges(), copyOffset, originOffset, output);
         LastRecord last = progress.lastRecord();
         output.addValues(last == null ? 0 : 1);
         if (last != null) {
@@ -144,6 +198,23 @@ final class SyncCodec {
             output.addValues(last.producerEpoch());
             output.addValues(last.timestamp());
             output.addValues(last.checksum());
+        }
+    }
+
+    private static void encodeRanges(
+            List<OffsetRange> ranges, long copyEndOffset, long originEndOffset, StoredSyncProgress.Builder output) {
+        long copyOffset = copyEndOffset;
+        long originOffset = originEndOffset;
+        output.addValues(ranges.size());
+        for (int index = ranges.size() - 1; index >= 0; index--) {
+            OffsetRange range = ranges.get(index);
+            output.addValues(copyOffset - range.getCopyEndOffset());
+            output.addValues(originOffset - range.getOriginEndOffset());
+            output.addValues(range.recordCount());
+            output.addValues(range.copyOffset() - range.emptyFromOffset());
+            output.addValues(range.originLeaderEpoch());
+            copyOffset = range.copyOffset();
+            originOffset = range.originOffset();
         }
     }
 
@@ -155,7 +226,7 @@ final class SyncCodec {
         LogPosition originEnd =
                 new LogPosition((int) values.readNext(), values.readBounded("origin end offset", 0, MAX_OFFSET));
         boolean endsWithLoss = values.readNext() != 0;
-        List<OffsetRange> ranges = decodeRanges(values, copyEndOffset, originEnd.offset());
+        List<OffsetRange> ranges = decodeRanges(values, copyEndOffset, originEnd.offset(), OffsetMap.MAX_RANGE_COUNT);
         LastRecord lastRecord = values.readNext() == 0
                 ? null
                 : new LastRecord(
@@ -163,9 +234,10 @@ final class SyncCodec {
         return new SyncProgress(version, localLeaderEpoch, copyEndOffset, originEnd, endsWithLoss, ranges, lastRecord);
     }
 
-    private static List<OffsetRange> decodeRanges(ValueReader values, long copyEndOffset, long originEndOffset)
+    private static List<OffsetRange> decodeRanges(
+            ValueReader values, long copyEndOffset, long originEndOffset, int maxCount)
             throws InvalidProtocolBufferException {
-        OffsetRange[] ranges = new OffsetRange[(int) values.readBounded("range count", 0, OffsetMap.MAX_RANGE_COUNT)];
+        OffsetRange[] ranges = new OffsetRange[(int) values.readBounded("range count", 0, maxCount)];
         long copyOffset = copyEndOffset;
         long originOffset = originEndOffset;
         long emptyCount = 0;

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The newest stored offset map of each copy. The result depends on versions, not on arrival order, so a zombie's
  * records change nothing. Thread-safe.
  *
- * <p>Every worker receives the progress of all copies, and nearly all of it only extends a last range. Such an extension is
- * applied when the map is next read, and only the first one after a read is reported.
+ * <p>Nearly all progress only extends a last range. Such an extension is applied when the map is next read, and
+ * only the first one after a read is reported.
  */
 public final class SyncIndex {
     /** Called on the thread that updates the index. */

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync.store;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.map.CopyId;
@@ -13,47 +14,64 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.KafkaException;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a process's {@link SyncIndex} and the {@link SyncTopic} consistent with each other. Its non-private methods are
- * thread-safe.
+ * Keeps a process's {@link SyncIndex} consistent with the shards of the {@link SyncTopic} that the process uses. Its
+ * non-private methods are thread-safe.
  *
  * <p>Compaction keeps a key's last record, which may be a zombie's. Every worker that reads an outdated snapshot
- * therefore appends the newest one again, as it does for all copies if the topic is truncated or recreated.
+ * therefore appends the newest one again, as it does for all copies of a partition that is truncated or recreated.
+ *
+ * <p>The first release's topic is read if it exists, and written while the site has a worker of that release.
  */
 public final class SyncStore {
     public static final Duration CLEANUP_INTERVAL = Duration.ofHours(1);
 
-    private static final String READ_PROBLEM_KIND = "offset_syncs_unreadable";
     private static final String FORMAT_PROBLEM_KIND = "offset_sync_invalid";
-    private static final Duration TOPIC_CHECK_DELAY = Duration.ofSeconds(1);
-    /** Batches read at startup. Older progress is in a snapshot, or will be within the snapshot interval. */
-    private static final int PROGRESS_HISTORY_RECORD_COUNT = 600;
+    private static final long MIN_PROGRESS_INTERVAL_MS = 200;
+    private static final long MAX_PROGRESS_INTERVAL_MS = 1_000;
+
+    /** Bounds the work of a worker whose groups read every copy. */
+    private static final long MAX_SITE_ENTRIES_PER_MS = 75;
+
+    /** The range blocks that a site's compacted copies share. */
+    private static final int MAX_SITE_BLOCK_COUNT = 12_288;
 
     private final Scheduler scheduler;
-    private final SyncTopic topic;
     private final ObservableValue<TopicCatalog> catalog;
     private final ProblemRegistry problems;
     private final SyncIndex index = new SyncIndex();
-    private final SyncWriter writer;
-    private final SyncTopicReader snapshotReader;
-    private final SyncTopicReader progressReader;
-    /** Copies whose last snapshot in the topic is not their newest. */
+    private final RangeArchive archive = new RangeArchive();
+    private final SyncTopicReaders shardReaders;
+    private final SyncTopicReaders legacyReaders;
+    private final SyncTopic topic;
+    private final Map<TopicPartition, SyncWriter> writers = new HashMap<>();
+
+    /** The partition of {@link SyncTopic#NAME} in which each copy's snapshot was read. */
+    private final Map<CopyId, TopicPartition> partitionsByCopy = new HashMap<>();
+
+    /** The last snapshots that this process wrote, for a worker of the first release that joins later. */
+    private final Map<CopyId, OffsetMap> ownSnapshots = new HashMap<>();
+
+    /** Copies whose last snapshot in their shard is not their newest. */
     private final Set<CopyId> outdatedCopies = new HashSet<>();
 
     private Set<CopyId> deletedCopies = Set.of();
-    private @Nullable Uuid topicId;
-    private boolean topicCheckPending = true;
+    private boolean legacyWorkers;
+    private volatile Duration progressInterval = Duration.ofMillis(MIN_PROGRESS_INTERVAL_MS);
+    private int slotCount = RangeBlock.MAX_SLOT_COUNT;
 
     public SyncStore(
             Scheduler scheduler,
@@ -65,118 +83,231 @@ public final class SyncStore {
         this.topic = topic;
         this.catalog = catalog;
         this.problems = problems;
-        writer = new SyncWriter(scheduler, topic, problems);
-        snapshotReader = createTopicReader(reader, SyncTopic.SNAPSHOT_PARTITION, this::rewriteAllSnapshots);
-        progressReader = createTopicReader(reader, SyncTopic.PROGRESS_PARTITION, () -> {});
+        shardReaders = new SyncTopicReaders(
+                SyncTopic.NAME, scheduler, reader, topic, problems, this::applyRecords, this::rewriteSnapshots);
+        legacyReaders = new SyncTopicReaders(
+                SyncTopic.LEGACY_NAME,
+                scheduler,
+                reader,
+                topic,
+                problems,
+                this::applyRecords,
+                partition -> writeLegacySnapshots());
         scheduler.execute(() -> {
-            checkTopic();
+            shardReaders.checkTopic(true);
+            legacyReaders.checkTopic(false);
             scheduler.scheduleRepeatedly(CLEANUP_INTERVAL, this::removeDeletedCopies);
         });
+        catalog.subscribe(scheduler, this::applyCatalog);
     }
 
     public SyncIndex getIndex() {
         return index;
     }
 
-    /** Runs {@code task} on {@code executor} once the index contains everything that was stored before this call. */
-    public void runWhenCaughtUp(Executor executor, Runnable task) {
-        scheduler.execute(() ->
-                snapshotReader.runWhenCaughtUp(() -> progressReader.runWhenCaughtUp(() -> executor.execute(task))));
+    public RangeArchive getArchive() {
+        return archive;
     }
 
-    void writeSnapshot(CopyId copy, OffsetMap map) {
-        scheduler.execute(() -> writer.writeSnapshot(copy, map));
+    /** Returns the time for which a sink collects the progress of its copies. */
+    public Duration getProgressInterval() {
+        return progressInterval;
     }
 
-    void writeProgress(List<Map.Entry<CopyId, SyncProgress>> entries) {
-        scheduler.execute(() -> writer.writeProgress(entries));
+    /** Returns the partition of the sync topic that has the syncs of {@code copy}. */
+    public int getShard(TopicPartition copy) {
+        RemoteTopic remoteTopic = catalog.get().remoteTopics().get(copy.topic());
+        return SiteAssignment.getShard(
+                remoteTopic == null ? copy.topic() : remoteTopic.origin().name(),
+                copy.partition(),
+                SyncTopic.PARTITION_COUNT);
     }
 
-    private SyncTopicReader createTopicReader(LogReader reader, int partition, Runnable onTruncation) {
-        return new SyncTopicReader(
-                reader, partition, records -> applyRecords(partition, records), onTruncation, this::handleReadError);
-    }
-
-    private void checkTopic() {
-        topic.ensureExists(currentTopicId -> scheduler.execute(() -> {
-            topicCheckPending = false;
-            if (!currentTopicId.equals(topicId)) {
-                topicId = currentTopicId;
-                snapshotReader.open(currentTopicId, Long.MAX_VALUE);
-                progressReader.open(currentTopicId, PROGRESS_HISTORY_RECORD_COUNT);
-                rewriteAllSnapshots();
-            }
-        }));
-    }
-
-    private void handleReadError(KafkaException error) {
-        if (!(error instanceof InvalidMetadataException)) {
-            problems.report(
-                    READ_PROBLEM_KIND,
-                    SyncTopic.NAME,
-                    "Reads fail with " + error + ", which delays takeovers and translation.",
-                    "Check the worker's Read and Describe permissions on the topic.");
-        } else if (!topicCheckPending) {
-            topicCheckPending = true;
-            scheduler.schedule(TOPIC_CHECK_DELAY, this::checkTopic);
-        }
-    }
-
-    private void applyRecords(int partition, List<LogRecord> records) {
-        problems.clear(READ_PROBLEM_KIND, SyncTopic.NAME);
-        for (LogRecord record : records) {
-            ByteBuffer key = record.key();
-            ByteBuffer value = record.value();
-            try {
-                if (partition == SyncTopic.SNAPSHOT_PARTITION && key != null) {
-                    CopyId copy = SyncCodec.decodeKey(key);
-                    applySnapshot(copy, value == null ? null : SyncCodec.decodeSnapshot(value));
-                } else if (value != null) {
-                    for (Map.Entry<CopyId, SyncProgress> entry : SyncCodec.decodeBatch(value)) {
-                        index.applyProgress(entry.getKey(), entry.getValue());
-                    }
+    /** Sets whether the site has a worker of the first release. */
+    public void setLegacyWorkers(boolean present) {
+        scheduler.execute(() -> {
+            if (present != legacyWorkers) {
+                legacyWorkers = present;
+                legacyReaders.checkTopic(present);
+                writeLegacySnapshots();
+                if (!present) {
+                    getWriter(SyncTopic.LEGACY_SNAPSHOTS).discardFailures();
+                    getWriter(SyncTopic.LEGACY_PROGRESS).discardFailures();
                 }
+            }
+        });
+    }
+
+    /** Like {@link #runWhenCaughtUp}, but does not wait for a partition that has been read to its end once. */
+    public void runWhenLoaded(int shard, Executor executor, Runnable task, Runnable onStall) {
+        scheduler.execute(() -> waitForReaders(
+                getReaders(shard).filter(reader -> !reader.isLoaded()).toList(), executor, task, onStall));
+    }
+
+    /**
+     * Runs {@code task} on {@code executor} once the index contains all that was stored for {@code shard} before this
+     * call. If a partition does not answer, runs {@code onStall} before that, possibly more than once.
+     */
+    void runWhenCaughtUp(int shard, Executor executor, Runnable task, Runnable onStall) {
+        scheduler.execute(() -> waitForReaders(getReaders(shard).toList(), executor, task, onStall));
+    }
+
+    TopicCatalog getCatalog() {
+        return catalog.get();
+    }
+
+    void writeSnapshot(int shard, CopyId copy, OffsetMap map) {
+        scheduler.execute(() -> {
+            ownSnapshots.put(copy, map);
+            getWriter(shard).writeSnapshot(copy, map);
+            if (legacyWorkers) {
+                getWriter(SyncTopic.LEGACY_SNAPSHOTS).writeSnapshot(copy, map);
+            }
+        });
+    }
+
+    /** One task appends to all shards, so that they share one request per broker. */
+    void writeProgress(Map<Integer, List<Map.Entry<CopyId, SyncProgress>>> entriesByShard) {
+        scheduler.execute(() -> {
+            entriesByShard.forEach((shard, entries) -> getWriter(shard).writeProgress(entries));
+            if (legacyWorkers) {
+                getWriter(SyncTopic.LEGACY_PROGRESS)
+                        .writeProgress(entriesByShard.values().stream()
+                                .flatMap(List::stream)
+                                .toList());
+            }
+        });
+    }
+
+    void writeBlock(int shard, CopyId copy, RangeBlock block) {
+        scheduler.execute(() -> getWriter(shard).writeBlock(copy, (int) (block.sequence() % slotCount), block));
+    }
+
+    private Stream<SyncTopicReader> getReaders(int shard) {
+        return Stream.of(
+                shardReaders.getReader(shard),
+                legacyReaders.getReader(SyncTopic.LEGACY_SNAPSHOTS.partition()),
+                legacyReaders.getReader(SyncTopic.LEGACY_PROGRESS.partition()));
+    }
+
+    private static void waitForReaders(
+            List<SyncTopicReader> readers, Executor executor, Runnable task, Runnable onStall) {
+        AtomicInteger pendingCount = new AtomicInteger(readers.size() + 1);
+        Runnable countDown = () -> {
+            if (pendingCount.decrementAndGet() == 0) {
+                executor.execute(task);
+            }
+        };
+        readers.forEach(reader -> reader.runWhenCaughtUp(countDown, () -> executor.execute(onStall)));
+        countDown.run();
+    }
+
+    private SyncWriter getWriter(int shard) {
+        return getWriter(new TopicPartition(SyncTopic.NAME, shard));
+    }
+
+    private SyncWriter getWriter(TopicPartition partition) {
+        return writers.computeIfAbsent(partition, unused -> new SyncWriter(scheduler, topic, partition, problems));
+    }
+
+    private void applyCatalog(TopicCatalog topics) {
+        long copyCount = 0;
+        long compactedCount = 0;
+        for (RemoteTopic remoteTopic : topics.remoteTopics().values()) {
+            copyCount += remoteTopic.partitionCount();
+            compactedCount += remoteTopic.origin().isCompacted() ? remoteTopic.partitionCount() : 0;
+        }
+        progressInterval = Duration.ofMillis(Math.min(
+                Math.max(MIN_PROGRESS_INTERVAL_MS, copyCount / MAX_SITE_ENTRIES_PER_MS), MAX_PROGRESS_INTERVAL_MS));
+        slotCount = (int)
+                Math.min(Math.max(2, MAX_SITE_BLOCK_COUNT / Math.max(1, compactedCount)), RangeBlock.MAX_SLOT_COUNT);
+    }
+
+    private void applyRecords(TopicPartition partition, List<LogRecord> records) {
+        for (LogRecord record : records) {
+            try {
+                applyRecord(partition, record.key(), record.value());
             } catch (InvalidProtocolBufferException e) {
                 problems.report(
                         FORMAT_PROBLEM_KIND,
                         SyncTopic.NAME,
-                        "A record of partition " + partition + " was ignored: " + e.getMessage() + ".",
+                        "A record of " + partition + " was ignored: " + e.getMessage() + ".",
                         "Run the same version on all workers of the site, and let no other client write to the topic.");
             }
         }
         index.notifyListeners();
     }
 
-    private void applySnapshot(CopyId copy, @Nullable OffsetMap snapshot) {
+    private void applyRecord(TopicPartition partition, @Nullable ByteBuffer key, @Nullable ByteBuffer value)
+            throws InvalidProtocolBufferException {
+        if (key == null || key.remaining() == 1) {
+            if (value != null) {
+                SyncCodec.decodeBatch(value).forEach(entry -> index.applyProgress(entry.getKey(), entry.getValue()));
+            }
+            return;
+        }
+        CopyId copy = SyncCodec.decodeKey(key);
+        if (partition.topic().equals(SyncTopic.LEGACY_NAME)) {
+            if (value != null) {
+                index.applySnapshot(copy, SyncCodec.decodeSnapshot(value));
+            }
+        } else if (key.remaining() != SyncCodec.BLOCK_KEY_SIZE) {
+            applySnapshot(partition, copy, value == null ? null : SyncCodec.decodeSnapshot(value));
+        } else if (value == null) {
+            archive.removeBlock(copy, SyncCodec.decodeSlot(key));
+        } else {
+            archive.putBlock(copy, SyncCodec.decodeSlot(key), value);
+        }
+    }
+
+    private void applySnapshot(TopicPartition partition, CopyId copy, @Nullable OffsetMap snapshot) {
+        partitionsByCopy.put(copy, partition);
         if (snapshot == null) {
-            index.removeCopy(copy);
-            outdatedCopies.remove(copy);
+            removeCopy(copy);
         } else if (index.getSnapshot(copy).isAfter(snapshot)) {
-            markOutdated(copy);
+            markOutdated(partition, copy);
         } else {
             index.applySnapshot(copy, snapshot);
             outdatedCopies.remove(copy);
-            writer.cancelRewrite(copy, snapshot);
+            getWriter(partition).cancelRewrite(copy, snapshot);
         }
     }
 
-    private void rewriteAllSnapshots() {
-        index.getCopies().forEach(this::markOutdated);
+    private void rewriteSnapshots(TopicPartition partition) {
+        index.getCopies().stream()
+                .filter(copy -> partition.equals(partitionsByCopy.get(copy)))
+                .forEach(copy -> markOutdated(partition, copy));
     }
 
-    /** Rewrites the snapshot of {@code copy}, unless the remainder of the topic shows that another worker has. */
-    private void markOutdated(CopyId copy) {
+    private void writeLegacySnapshots() {
+        if (legacyWorkers) {
+            ownSnapshots
+                    .entrySet()
+                    .removeIf(entry -> index.getSnapshot(entry.getKey()).isAfter(entry.getValue()));
+            ownSnapshots.forEach(getWriter(SyncTopic.LEGACY_SNAPSHOTS)::writeSnapshot);
+        }
+    }
+
+    /** Rewrites the snapshot of {@code copy}, unless the remainder of the partition shows that another worker has. */
+    private void markOutdated(TopicPartition partition, CopyId copy) {
         if (index.getSnapshot(copy).isAfter(OffsetMap.EMPTY) && outdatedCopies.add(copy)) {
-            snapshotReader.runWhenCaughtUp(() -> {
-                if (outdatedCopies.remove(copy)) {
-                    writer.scheduleRewrite(copy, index.getSnapshot(copy));
-                }
-            });
+            shardReaders
+                    .getReader(partition.partition())
+                    .runWhenCaughtUp(
+                            () -> {
+                                if (outdatedCopies.remove(copy)) {
+                                    getWriter(partition).scheduleRewrite(copy, index.getSnapshot(copy));
+                                }
+                            },
+                            () -> {});
         }
     }
 
-    TopicCatalog getCatalog() {
-        return catalog.get();
+    private void removeCopy(CopyId copy) {
+        index.removeCopy(copy);
+        outdatedCopies.remove(copy);
+        partitionsByCopy.remove(copy);
+        ownSnapshots.remove(copy);
     }
 
     /** Removes the syncs of the copies that were missing from the catalog in this run and the previous one. */
@@ -192,7 +323,14 @@ public final class SyncStore {
         Set<CopyId> missingCopies = index.getCopies().stream()
                 .filter(copy -> !topicIds.contains(copy.topicId()))
                 .collect(Collectors.toSet());
-        missingCopies.stream().filter(deletedCopies::contains).forEach(writer::writeTombstone);
+        missingCopies.stream().filter(deletedCopies::contains).forEach(copy -> {
+            TopicPartition partition = partitionsByCopy.get(copy);
+            if (partition == null) {
+                removeCopy(copy);
+            } else {
+                getWriter(partition).writeTombstones(copy, archive.getSlots(copy));
+            }
+        });
         deletedCopies = missingCopies;
     }
 }

@@ -1,19 +1,29 @@
 package io.sitemirror.worker.offsetsync.store;
 
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
-/** Creates and appends to the internal topic of offset syncs. No method blocks; callbacks run on any thread. */
+/** Creates and appends to the internal topics of offset syncs. No method blocks; callbacks run on any thread. */
 public interface SyncTopic {
-    String NAME = "__sitemirror.offset-syncs";
-    int SNAPSHOT_PARTITION = 0;
-    int PROGRESS_PARTITION = 1;
-    int PARTITION_COUNT = 2;
+    /** Each partition has all records of one shard of the copies. */
+    String NAME = "__sitemirror.offset-maps";
 
-    /** Creates the topic if it is missing, retrying until it exists, and passes its ID to {@code onReady}. */
-    void ensureExists(Consumer<Uuid> onReady);
+    /** A stored format. It equals the default number of sink shards. */
+    int PARTITION_COUNT = 32;
+
+    /** The topic of the first release, with all snapshots in one partition and all progress in another. */
+    String LEGACY_NAME = "__sitemirror.offset-syncs";
+
+    int LEGACY_PARTITION_COUNT = 2;
+    TopicPartition LEGACY_SNAPSHOTS = new TopicPartition(LEGACY_NAME, 0);
+    TopicPartition LEGACY_PROGRESS = new TopicPartition(LEGACY_NAME, 1);
+
+    /** Passes the topic's ID to {@code onResult}, or null if it is missing and {@code create} is false. Retries. */
+    void findTopic(String name, boolean create, Consumer<@Nullable Uuid> onResult);
 
     /** Appends one record; {@code onCompletion} receives null on success. */
-    void append(int partition, byte[] key, byte @Nullable [] value, Consumer<@Nullable Exception> onCompletion);
+    void append(
+            TopicPartition partition, byte[] key, byte @Nullable [] value, Consumer<@Nullable Exception> onCompletion);
 }

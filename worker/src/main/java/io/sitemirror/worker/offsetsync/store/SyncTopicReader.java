@@ -7,6 +7,8 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,50 +17,81 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /** Tails one partition of the {@link SyncTopic}, and tells callers when it has read all that preceded their call. */
 final class SyncTopicReader implements LogListener {
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
+    private record Waiter(Runnable onCaughtUp, Runnable onStall) {}
+
+    private final Scheduler scheduler;
     private final LogReader reader;
     private final TopicPartition partition;
     private final Consumer<List<LogRecord>> recordListener;
     private final Runnable truncationListener;
     private final Consumer<KafkaException> errorListener;
+
     /** The first {@code activeWaiterCount} wait for {@code awaitedOffset}; the others need a later end offset. */
-    private final List<Runnable> waiters = new ArrayList<>();
+    private final List<Waiter> waiters = new ArrayList<>();
 
     private int activeWaiterCount;
     private long awaitedOffset = Long.MAX_VALUE;
     private long nextOffset = -1;
+    private boolean topicMissing;
+    private boolean opened;
+    private boolean loaded;
+    private boolean stalled;
     private Cancellable cursor = () -> {};
     private Cancellable endOffsetLookup = () -> {};
+    private Cancellable stallTimer = () -> {};
 
     SyncTopicReader(
+            Scheduler scheduler,
             LogReader reader,
-            int partition,
+            TopicPartition partition,
             Consumer<List<LogRecord>> recordListener,
             Runnable truncationListener,
             Consumer<KafkaException> errorListener) {
+        this.scheduler = scheduler;
         this.reader = reader;
-        this.partition = new TopicPartition(SyncTopic.NAME, partition);
+        this.partition = partition;
         this.recordListener = recordListener;
         this.truncationListener = truncationListener;
         this.errorListener = errorListener;
     }
 
-    /** Starts or restarts reading at most {@code historyRecordCount} records before the end. */
-    void open(Uuid topicId, long historyRecordCount) {
+    /** Starts or restarts reading at most {@code historyRecordCount} records before the end. A missing topic is empty. */
+    void open(@Nullable Uuid topicId, long historyRecordCount) {
         cursor.cancel();
         nextOffset = -1;
-        cursor = lookUpEndOffset(endOffset -> cursor = reader.openCursor(
-                new TopicIdPartition(topicId, partition),
-                LogPosition.ofOffset(Math.max(0, endOffset - historyRecordCount)),
-                IsolationLevel.READ_UNCOMMITTED,
-                this));
+        opened = true;
+        topicMissing = topicId == null;
+        if (topicId != null) {
+            cursor = lookUpEndOffset(endOffset -> {
+                nextOffset = Math.max(0, endOffset - historyRecordCount);
+                cursor = reader.openCursor(
+                        new TopicIdPartition(topicId, partition),
+                        LogPosition.ofOffset(nextOffset),
+                        IsolationLevel.READ_UNCOMMITTED,
+                        this);
+                releaseWaiters();
+            });
+        }
         activateWaiters();
     }
 
-    void runWhenCaughtUp(Runnable task) {
-        waiters.add(task);
+    /** Returns whether the reader has caught up once. */
+    boolean isLoaded() {
+        return loaded;
+    }
+
+    /** Before {@code task}, runs {@code onStall} once or more if the partition delivers nothing for a second. */
+    void runWhenCaughtUp(Runnable task, Runnable onStall) {
+        waiters.add(new Waiter(task, onStall));
+        if (stalled) {
+            onStall.run();
+        }
         if (activeWaiterCount == 0) {
             activateWaiters();
         }
@@ -71,6 +104,9 @@ final class SyncTopicReader implements LogListener {
         }
         for (LogBatch batch : chunk.batches()) {
             recordListener.accept(batch.readRecords());
+        }
+        if (chunk.nextPosition().offset() > nextOffset) {
+            restartStallTimer();
         }
         nextOffset = chunk.nextPosition().offset();
         releaseWaiters();
@@ -98,7 +134,11 @@ final class SyncTopicReader implements LogListener {
         endOffsetLookup.cancel();
         awaitedOffset = Long.MAX_VALUE;
         activeWaiterCount = waiters.size();
-        if (activeWaiterCount > 0) {
+        restartStallTimer();
+        if (activeWaiterCount > 0 && topicMissing) {
+            awaitedOffset = nextOffset;
+            releaseWaiters();
+        } else if (activeWaiterCount > 0 && opened) {
             endOffsetLookup = lookUpEndOffset(endOffset -> {
                 awaitedOffset = endOffset;
                 releaseWaiters();
@@ -108,15 +148,27 @@ final class SyncTopicReader implements LogListener {
 
     private void releaseWaiters() {
         if (nextOffset >= awaitedOffset) {
-            List<Runnable> released = List.copyOf(waiters.subList(0, activeWaiterCount));
+            loaded = true;
+            List<Waiter> released = List.copyOf(waiters.subList(0, activeWaiterCount));
             waiters.subList(0, activeWaiterCount).clear();
             activateWaiters();
-            released.forEach(Runnable::run);
+            released.forEach(waiter -> waiter.onCaughtUp().run());
         }
     }
 
     private Cancellable lookUpEndOffset(Consumer<Long> onResult) {
         return reader.listOffset(
                 partition, LogReader.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED, onResult, errorListener);
+    }
+
+    private void restartStallTimer() {
+        stalled = false;
+        stallTimer.cancel();
+        if (!waiters.isEmpty()) {
+            stallTimer = scheduler.schedule(STALL_TIMEOUT, () -> {
+                stalled = true;
+                List.copyOf(waiters).forEach(waiter -> waiter.onStall().run());
+            });
+        }
     }
 }

@@ -9,9 +9,10 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Writes to the {@link SyncTopic}. Snapshots are retried; lost progress is superseded by the next snapshot. */
+/** Writes to one partition of a {@link SyncTopic}. Only snapshots are retried; they supersede lost progress. */
 final class SyncWriter {
     private static final String PROBLEM_KIND = "offset_syncs_unwritable";
     private static final Duration REWRITE_DELAY = Duration.ofMillis(250);
@@ -23,11 +24,13 @@ final class SyncWriter {
 
     private final Scheduler scheduler;
     private final SyncTopic topic;
+    private final TopicPartition partition;
     private final ProblemRegistry problems;
     private Map<CopyId, OffsetMap> rewrites = new LinkedHashMap<>();
     private @Nullable Long firstFailureNanos;
 
-    SyncWriter(Scheduler scheduler, SyncTopic topic, ProblemRegistry problems) {
+    SyncWriter(Scheduler scheduler, SyncTopic topic, TopicPartition partition, ProblemRegistry problems) {
+        this.partition = partition;
         this.scheduler = scheduler;
         this.topic = topic;
         this.problems = problems;
@@ -37,20 +40,27 @@ final class SyncWriter {
         for (int index = 0; index < entries.size(); index += MAX_BATCH_ENTRY_COUNT) {
             byte[] batch = SyncCodec.encodeBatch(
                     entries.subList(index, Math.min(entries.size(), index + MAX_BATCH_ENTRY_COUNT)));
-            append(SyncTopic.PROGRESS_PARTITION, BATCH_KEY, batch, () -> {});
+            append(BATCH_KEY, batch, () -> {});
         }
     }
 
     void writeSnapshot(CopyId copy, OffsetMap map) {
-        append(
-                SyncTopic.SNAPSHOT_PARTITION,
-                SyncCodec.encodeKey(copy),
-                SyncCodec.encodeSnapshot(map),
-                () -> scheduleRewrite(copy, map));
+        append(SyncCodec.encodeKey(copy), SyncCodec.encodeSnapshot(map), () -> scheduleRewrite(copy, map));
     }
 
-    void writeTombstone(CopyId copy) {
-        append(SyncTopic.SNAPSHOT_PARTITION, SyncCodec.encodeKey(copy), null, () -> {});
+    void writeBlock(CopyId copy, int slot, RangeBlock block) {
+        append(SyncCodec.encodeBlockKey(copy, slot), SyncCodec.encodeBlock(block), () -> {});
+    }
+
+    /** Ends the pending retries and the problem of a partition that no worker needs any more. */
+    void discardFailures() {
+        rewrites.clear();
+        updateProblem(null);
+    }
+
+    void writeTombstones(CopyId copy, List<Integer> slots) {
+        slots.forEach(slot -> append(SyncCodec.encodeBlockKey(copy, slot), null, () -> {}));
+        append(SyncCodec.encodeKey(copy), null, () -> {});
     }
 
     /** Writes {@code map} after a delay, unless {@link #cancelRewrite} shows that to be unnecessary. */
@@ -70,7 +80,7 @@ final class SyncWriter {
         rewrites.computeIfPresent(copy, (key, pending) -> pending.isAfter(storedMap) ? pending : null);
     }
 
-    private void append(int partition, byte[] key, byte @Nullable [] value, Runnable onFailure) {
+    private void append(byte[] key, byte @Nullable [] value, Runnable onFailure) {
         topic.append(
                 partition,
                 key,
@@ -88,12 +98,13 @@ final class SyncWriter {
             firstFailureNanos = error == null ? null : scheduler.getNanoTime();
         } else if (error == null) {
             firstFailureNanos = null;
-            problems.clear(PROBLEM_KIND, SyncTopic.NAME);
+            problems.clear(PROBLEM_KIND, partition.toString());
         } else if (scheduler.getNanoTime() - firstFailureNanos > PROBLEM_DELAY.toNanos()) {
             problems.report(
                     PROBLEM_KIND,
-                    SyncTopic.NAME,
-                    "Writes fail with " + error.getClass().getSimpleName() + ", so positions in copies do not advance.",
+                    partition.toString(),
+                    "Writes fail with " + error.getClass().getSimpleName()
+                            + ", so translations read the headers of copies.",
                     "Check the topic's in-sync replicas and the worker's Write permission on it.");
         }
     }

@@ -3,35 +3,53 @@ package io.sitemirror.worker.offsetsync.translation;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.MapRecovery;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
+import io.sitemirror.worker.offsetsync.log.TailProbe;
 import io.sitemirror.worker.offsetsync.log.UnmappedTail;
+import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.SyncVersion;
 import io.sitemirror.worker.offsetsync.search.CopySearch;
+import io.sitemirror.worker.offsetsync.search.GapSearch;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.search.HeaderSearch;
+import io.sitemirror.worker.offsetsync.store.RangeArchive;
+import io.sitemirror.worker.offsetsync.store.SyncStore;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
-import java.util.function.Supplier;
+import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Translates for a copy. A stored map is used directly only if its writer confirmed it in the log's current leader
- * epoch; any other is first validated against the log.
+ * epoch; any other is first validated against the log. Records whose syncs are late are mapped from their headers.
  */
-final class CopyTranslator extends PartitionTranslator {
+final class CopyTranslator extends PartitionTranslator implements TailProbe.Listener {
     /** Longer than the delay of progress records, which usually makes the lookup unnecessary. */
     private static final Duration END_LOOKUP_DELAY = Duration.ofSeconds(2);
 
     private final HeaderSearch headers;
     private final @Nullable AdoptedPrefix prefix;
-    private final Supplier<OffsetMap> storedMapSource;
+    private final SyncStore store;
+    private final CopyId copy;
     private Uuid originTopicId;
+    private boolean compacted;
+    private boolean storeLoaded;
+    private boolean inexactBeforeLoad;
+    private TailProbe tailProbe;
+
+    /** A map with records beyond the stored one, valid in the current leader epoch. */
+    private @Nullable OffsetMap headerMap;
+
     private OffsetMap storedMap;
     private boolean storedMapExtended;
     private UnmappedTail unmappedTail;
@@ -45,29 +63,72 @@ final class CopyTranslator extends PartitionTranslator {
             PartitionReader reader,
             LeaderEpochs leaderEpochs,
             HeaderCache.Budget headerBudget,
-            Uuid originTopicId,
-            @Nullable AdoptedPrefix prefix,
-            Supplier<OffsetMap> storedMapSource,
+            RemoteTopic topic,
+            SyncStore store,
             OffsetTranslator.ChangeListener changeListener) {
         super(reader, leaderEpochs, END_LOOKUP_DELAY, changeListener);
         this.headers = new HeaderSearch(reader, log, headerBudget, this::onLookupComplete);
-        this.originTopicId = originTopicId;
-        this.prefix = prefix;
-        this.storedMapSource = storedMapSource;
-        this.storedMap = storedMapSource.get();
+        this.originTopicId = topic.origin().topicId();
+        this.compacted = topic.origin().isCompacted();
+        this.copy = CopyId.of(reader.getPartition());
+        this.prefix = topic.adoptedPrefixes().get(copy.partition());
+        this.store = store;
+        this.storedMap = store.getIndex().getMap(copy);
         this.unmappedTail = new UnmappedTail(reader, this::onLookupComplete);
+        this.tailProbe = new TailProbe(reader, this);
     }
 
-    void setOriginTopicId(Uuid topicId) {
-        if (!topicId.equals(originTopicId)) {
-            originTopicId = topicId;
+    void setOrigin(OriginTopic origin) {
+        compacted = origin.isCompacted();
+        if (!origin.topicId().equals(originTopicId)) {
+            originTopicId = origin.topicId();
+            onInvalidation();
+        }
+    }
+
+    /** Records that the index has loaded the copy's partition of the sync topic. */
+    void onStoreLoaded() {
+        storeLoaded = true;
+        loadStoredMap();
+        if (inexactBeforeLoad) {
             onInvalidation();
         }
     }
 
     void onMapExtended() {
         storedMapExtended = true;
+        tailProbe.onSyncReceived();
         onLookupComplete();
+    }
+
+    @Override
+    public long getMappedEndOffset() {
+        return storeLoaded ? storedMap.progress().copyEndOffset() : 0;
+    }
+
+    @Override
+    public Duration getSyncTimeout() {
+        return headerMap == null ? store.getProgressInterval().multipliedBy(2) : Duration.ZERO;
+    }
+
+    @Override
+    public void mapHeaders(long endOffset, Runnable onFinished) {
+        OffsetMap base = storedMap;
+        MapRecovery recovery = new MapRecovery(reader, prefix, log.getLeaderEpoch(), endOffset, builder -> {
+            SyncVersion version = base.getVersion();
+            OffsetMap map = builder.build(version.fenceLeaderEpoch(), version.fenceOffset(), version.sequence());
+            if (storedMap.getVersion().hasSameSegments(version)
+                    && map.getRecordsEndOffset()
+                            > (search == null ? 0 : search.map().getRecordsEndOffset())) {
+                headerMap = map;
+                headers.retainRanges(map);
+                setSearchedMap(map);
+            }
+            onFinished.run();
+            onLookupComplete();
+        });
+        recovery.skipLongInterval();
+        recovery.start(search == null ? base : search.map());
     }
 
     @Override
@@ -79,9 +140,12 @@ final class CopyTranslator extends PartitionTranslator {
 
     void loadStoredMap() {
         storedMapExtended = false;
-        OffsetMap map = storedMapSource.get();
-        boolean continues = map.continuesMap(storedMap);
-        if (!continues && storedMap.getLastRange() != null && !map.getVersion().hasSameOwner(storedMap.getVersion())) {
+        tailProbe.onSyncReceived();
+        OffsetMap map = store.getIndex().getMap(copy);
+        boolean continues = map.continuesMap(storedMap) && (headerMap == null || map.continuesMap(headerMap));
+        if (!continues
+                && (storedMap.getLastRange() != null || headerMap != null)
+                && !map.getVersion().hasSameOwner(storedMap.getVersion())) {
             // The header searches hold ranges of the previous owner's map.
             log.discardLookups();
             discardDerivedState();
@@ -97,6 +161,7 @@ final class CopyTranslator extends PartitionTranslator {
         } else {
             // While an earlier map is being validated, the repeated queries would get the outdated results again.
             search = null;
+            headerMap = null;
             validatedVersion = null;
             onInvalidation();
         }
@@ -105,6 +170,9 @@ final class CopyTranslator extends PartitionTranslator {
     @Override
     void discardDerivedState() {
         headers.clear();
+        epochCheck.discardLookups();
+        tailProbe = new TailProbe(reader, this);
+        headerMap = null;
         unmappedTail = new UnmappedTail(reader, this::onLookupComplete);
         search = null;
         validatedVersion = null;
@@ -113,7 +181,7 @@ final class CopyTranslator extends PartitionTranslator {
 
     @Override
     @Nullable
-    OriginPosition findOriginPosition(long offset, int leaderEpoch) {
+    ConvertedCommit convertOffset(long offset, int leaderEpoch) {
         CopySearch currentSearch = getSearch();
         if (currentSearch == null) {
             return null;
@@ -128,7 +196,7 @@ final class CopyTranslator extends PartitionTranslator {
             readEndOffset = Math.min(offset, epochEnd.offset());
         }
         if (prefix != null && readEndOffset < prefix.copyEndOffset()) {
-            return prefix.getOriginStart();
+            return new ConvertedCommit(prefix.getOriginStart(), false, List.of());
         }
         long mappedEndOffset = currentSearch.map().progress().copyEndOffset();
         long clampedOffset = log.clampToEnd(readEndOffset);
@@ -136,21 +204,54 @@ final class CopyTranslator extends PartitionTranslator {
                 || (clampedOffset == readEndOffset
                         && readEndOffset > mappedEndOffset
                         && !unmappedTail.hasNoRecords(mappedEndOffset, readEndOffset, log.getLeaderEpoch()))) {
+            tailProbe.startPolling();
             return null;
         }
         return currentSearch.map().segments().isEmpty()
-                ? new OriginPosition(originTopicId, OriginPosition.UNKNOWN_EPOCH, 0)
-                : currentSearch.findOriginPosition(Math.min(clampedOffset, mappedEndOffset));
+                ? new ConvertedCommit(
+                        new OriginPosition(originTopicId, OriginPosition.UNKNOWN_EPOCH, 0), true, List.of())
+                : convertMappedOffset(currentSearch, Math.min(clampedOffset, mappedEndOffset));
+    }
+
+    /** Uses the archive for an offset that follows records which compaction may have removed. */
+    private @Nullable ConvertedCommit convertMappedOffset(CopySearch currentSearch, long offset) {
+        ConvertedCommit result = currentSearch.convertOffset(offset);
+        if (result == null || result.exact()) {
+            return result;
+        }
+        RangeArchive.Match match = store.getArchive().findRangeBefore(copy, offset);
+        if (match != null && match.localLeaderEpoch() >= 0 && match.localLeaderEpoch() <= log.getLeaderEpoch()) {
+            LogPosition validEnd = match.localLeaderEpoch() == log.getLeaderEpoch()
+                    ? new LogPosition(log.getLeaderEpoch(), offset)
+                    : log.findEpochEnd(match.localLeaderEpoch());
+            if (validEnd == null) {
+                return null;
+            }
+            if (validEnd.leaderEpoch() == match.localLeaderEpoch() && validEnd.offset() >= offset) {
+                return currentSearch.convertOffset(offset, match.range());
+            }
+        }
+        if (!storeLoaded) {
+            inexactBeforeLoad = true;
+        }
+        return new ConvertedCommit(result.position(), !compacted, result.gaps());
     }
 
     @Override
     @Nullable
-    LocalPosition findLocalPosition(OriginPosition position) {
+    LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps) {
         CopySearch currentSearch = getSearch();
         LocalPosition result = currentSearch == null ? null : currentSearch.findLocalPosition(position, originTopicId);
-        return result != null && needsAdoptedRecords(position, result)
-                ? log.createPosition(0, LocalPosition.Kind.DIVERGED)
-                : result;
+        if (currentSearch == null || result == null) {
+            return null;
+        }
+        if (needsAdoptedRecords(position, result)) {
+            return log.createPosition(0, LocalPosition.Kind.DIVERGED);
+        }
+        if (result.kind() == LocalPosition.Kind.CLAMPED) {
+            tailProbe.startPolling();
+        }
+        return gaps == null ? result : GapSearch.limitTranslation(currentSearch, result, position, gaps);
     }
 
     /** The map does not cover an adopted prefix, in which a point of divergence may lie too. */
@@ -162,6 +263,10 @@ final class CopyTranslator extends PartitionTranslator {
 
     /** Returns a search in the latest validated map, and starts validating the stored map if that is newer. */
     private @Nullable CopySearch getSearch() {
+        if (!storeLoaded) {
+            tailProbe.startPolling();
+            return search;
+        }
         OffsetMap map = storedMap;
         int storedEpoch = map.progress().localLeaderEpoch();
         if (storedEpoch > log.getLeaderEpoch()) {
@@ -200,8 +305,16 @@ final class CopyTranslator extends PartitionTranslator {
     }
 
     private void useMap(OffsetMap map, SyncVersion storedVersion) {
-        search = new CopySearch(map, log, headers);
+        if (headerMap != null
+                && headerMap.getRecordsEndOffset() <= map.progress().copyEndOffset()) {
+            headerMap = null;
+        }
         validatedVersion = storedVersion;
+        setSearchedMap(headerMap == null ? map : headerMap);
+    }
+
+    private void setSearchedMap(OffsetMap map) {
+        search = new CopySearch(map, log, headers);
         log.advanceEndOffset(map.progress().copyEndOffset());
     }
 }

@@ -3,12 +3,15 @@ package io.sitemirror.worker.offsetsync.translation;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Translates for a partition at its origin, where offsets are equal unless the log lost its tail or was recreated. */
@@ -23,7 +26,12 @@ final class OriginTranslator extends PartitionTranslator {
 
     @Override
     @Nullable
-    OriginPosition findOriginPosition(long offset, int leaderEpoch) {
+    ConvertedCommit convertOffset(long offset, int leaderEpoch) {
+        OriginPosition position = findOriginPosition(offset, leaderEpoch);
+        return position == null ? null : new ConvertedCommit(position, true, null);
+    }
+
+    private @Nullable OriginPosition findOriginPosition(long offset, int leaderEpoch) {
         if (leaderEpoch >= 0) {
             return new OriginPosition(getPartition().topicId(), leaderEpoch, offset);
         }
@@ -47,7 +55,7 @@ final class OriginTranslator extends PartitionTranslator {
 
     @Override
     @Nullable
-    LocalPosition findLocalPosition(OriginPosition position) {
+    LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps) {
         if (!position.topicId().equals(getPartition().topicId())) {
             return log.createPosition(0, Kind.DIVERGED);
         }

@@ -2,11 +2,15 @@ package io.sitemirror.worker.offsetsync.translation;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.offsetsync.log.CommitEpochCheck;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import java.time.Duration;
+import java.util.List;
 import org.apache.kafka.common.TopicIdPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class PartitionTranslator implements LocalLog.Listener permits OriginTranslator, CopyTranslator {
     final PartitionReader reader;
     final LocalLog log;
+    final CommitEpochCheck epochCheck;
     private final OffsetTranslator.ChangeListener changeListener;
     /** Whether a null or clamped result was returned since the last notification. */
     private boolean resultPending;
@@ -26,12 +31,13 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
         this.reader = reader;
         this.changeListener = changeListener;
         this.log = new LocalLog(reader, leaderEpochs, endLookupDelay, this);
+        this.epochCheck = new CommitEpochCheck(reader, log, this::onLookupComplete);
     }
 
     /** Converts a commit whose {@code leaderEpoch} is -1 or at most the current one. */
-    abstract @Nullable OriginPosition findOriginPosition(long offset, int leaderEpoch);
+    abstract @Nullable ConvertedCommit convertOffset(long offset, int leaderEpoch);
 
-    abstract @Nullable LocalPosition findLocalPosition(OriginPosition position);
+    abstract @Nullable LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps);
 
     /** Discards all that was derived from the log in an earlier leader epoch. */
     void discardDerivedState() {}
@@ -43,25 +49,37 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
         return reader.getPartition();
     }
 
-    final @Nullable OriginPosition toOrigin(long offset, int leaderEpoch) {
+    /** Returns whether a caller waits for a notification. */
+    public final boolean isResultPending() {
+        return resultPending;
+    }
+
+    final @Nullable ConvertedCommit convertCommit(long offset, int leaderEpoch, long timestampMs) {
         prepareQuery();
-        // An epoch that this partition has not reached was committed by a tool for another cluster's log.
-        OriginPosition result = log.isLoaded() && log.checkLeaderEpoch(leaderEpoch)
-                ? findOriginPosition(Math.max(0, offset), leaderEpoch > log.getLeaderEpoch() ? -1 : leaderEpoch)
-                : null;
+        CommitEpochCheck.Verdict verdict = log.isLoaded() && log.checkLeaderEpoch(leaderEpoch)
+                ? epochCheck.judgeCommit(offset, leaderEpoch, timestampMs)
+                : CommitEpochCheck.Verdict.PENDING;
+        ConvertedCommit result = verdict == CommitEpochCheck.Verdict.PENDING
+                ? null
+                : convertOffset(Math.max(0, offset), verdict == CommitEpochCheck.Verdict.STALE ? -1 : leaderEpoch);
+        if (result != null && verdict == CommitEpochCheck.Verdict.LOST_TAIL) {
+            return new ConvertedCommit(result.position(), false, result.gaps());
+        }
         resultPending |= result == null;
         return result;
     }
 
-    final @Nullable LocalPosition toLocal(OriginPosition position) {
+    final @Nullable LocalPosition toLocal(OriginPosition position, @Nullable List<OriginGap> gaps) {
         prepareQuery();
-        LocalPosition result = log.isLoaded() ? findLocalPosition(position) : null;
+        LocalPosition result = log.isLoaded() ? findLocalPosition(position, gaps) : null;
         resultPending |= result == null || result.kind() == LocalPosition.Kind.CLAMPED;
         return result;
     }
 
     final void onMetadataUpdate() {
-        if (log.updateLeaderEpoch()) {
+        boolean epochChanged = log.updateLeaderEpoch();
+        epochCheck.onMetadataUpdate(epochChanged);
+        if (epochChanged) {
             discardDerivedState();
             onInvalidation();
         }

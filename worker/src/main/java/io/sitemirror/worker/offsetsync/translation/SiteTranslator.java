@@ -4,12 +4,13 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
-import io.sitemirror.worker.offsetsync.store.SyncIndex;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -41,20 +42,20 @@ public final class SiteTranslator implements OffsetTranslator {
     private final Scheduler scheduler;
     private final LogReader reader;
     private final LeaderEpochs leaderEpochs;
-    private final SyncIndex index;
+    private final SyncStore store;
     private final ObservableValue<TopicCatalog> catalog;
     private final HeaderCache.Budget headerBudget;
     private final ProblemRegistry problems;
     private final Map<TopicPartition, PartitionTranslator> translators = PartitionMaps.createMap();
     private final Map<CopyId, CopyTranslator> copyTranslators = new HashMap<>();
-    /** Partitions whose queries wait for the catalog, the index or a metadata update. */
+    /** Partitions whose queries wait for the catalog or a metadata update. */
     private final Set<TopicPartition> deferredPartitions = PartitionMaps.createSet();
 
     /** The pending notifications; a value is true if earlier results are invalid. */
     private Map<TopicPartition, Boolean> changedPartitions = PartitionMaps.createMap();
 
     private ChangeListener changeListener = (partition, invalidated) -> {};
-    private boolean indexLoaded;
+
     private boolean topicCheckScheduled;
     private long metadataUpdateNanos;
     /** When the metadata that the translators have applied was requested. */
@@ -71,7 +72,7 @@ public final class SiteTranslator implements OffsetTranslator {
         this.scheduler = scheduler;
         this.reader = reader;
         this.leaderEpochs = leaderEpochs;
-        this.index = store.getIndex();
+        this.store = store;
         this.catalog = catalog;
         this.headerBudget = headerBudget;
         this.problems = problems;
@@ -84,26 +85,36 @@ public final class SiteTranslator implements OffsetTranslator {
                     () -> translators.values().forEach(translator -> translator.log.refreshStartOffset()));
         });
         catalog.subscribe(scheduler, this::applyCatalog);
-        index.addListener((changedCopies, extendedCopies) -> scheduler.execute(() -> {
-            forEachTranslator(changedCopies, CopyTranslator::loadStoredMap);
-            forEachTranslator(extendedCopies, CopyTranslator::onMapExtended);
-        }));
-        store.runWhenCaughtUp(scheduler, () -> {
-            indexLoaded = true;
-            notifyDeferredPartitions();
-        });
+        store.getIndex()
+                .addListener((changedCopies, extendedCopies) -> scheduler.execute(() -> {
+                    forEachTranslator(changedCopies, CopyTranslator::loadStoredMap);
+                    forEachTranslator(extendedCopies, CopyTranslator::onMapExtended);
+                }));
     }
 
     @Override
     public @Nullable OriginPosition toOrigin(TopicPartition partition, long offset, int leaderEpoch) {
+        ConvertedCommit commit = convertCommit(partition, offset, leaderEpoch, 0);
+        return commit == null ? null : commit.position();
+    }
+
+    @Override
+    public @Nullable ConvertedCommit convertCommit(
+            TopicPartition partition, long offset, int leaderEpoch, long timestampMs) {
         PartitionTranslator translator = getTranslator(partition);
-        return translator == null ? null : translator.toOrigin(offset, leaderEpoch);
+        return translator == null ? null : translator.convertCommit(offset, leaderEpoch, timestampMs);
     }
 
     @Override
     public @Nullable LocalPosition toLocal(TopicPartition partition, OriginPosition position) {
+        return toLocal(partition, position, null);
+    }
+
+    @Override
+    public @Nullable LocalPosition toLocal(
+            TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps) {
         PartitionTranslator translator = getTranslator(partition);
-        return translator == null ? null : translator.toLocal(position);
+        return translator == null ? null : translator.toLocal(position, gaps);
     }
 
     @Override
@@ -141,7 +152,7 @@ public final class SiteTranslator implements OffsetTranslator {
         TopicCatalog topics = catalog.get();
         RemoteTopic remoteTopic = topics.remoteTopics().get(partition.topic());
         Uuid topicId = findTopicId(topics, partition.topic());
-        if (topicId == null || (remoteTopic != null && !indexLoaded)) {
+        if (topicId == null) {
             deferredPartitions.add(partition);
             return null;
         }
@@ -153,16 +164,11 @@ public final class SiteTranslator implements OffsetTranslator {
             translator = new OriginTranslator(partitionReader, leaderEpochs, onChange);
         } else {
             CopyId copy = new CopyId(topicId, partition.partition());
-            CopyTranslator copyTranslator = new CopyTranslator(
-                    partitionReader,
-                    leaderEpochs,
-                    headerBudget,
-                    remoteTopic.origin().topicId(),
-                    remoteTopic.adoptedPrefixes().get(partition.partition()),
-                    () -> index.getMap(copy),
-                    onChange);
+            CopyTranslator copyTranslator =
+                    new CopyTranslator(partitionReader, leaderEpochs, headerBudget, remoteTopic, store, onChange);
             copyTranslators.put(copy, copyTranslator);
             translator = copyTranslator;
+            store.runWhenLoaded(store.getShard(partition), scheduler, copyTranslator::onStoreLoaded, () -> {});
         }
         translators.put(partition, translator);
         if (!translator.log.updateLeaderEpoch()) {
@@ -191,7 +197,7 @@ public final class SiteTranslator implements OffsetTranslator {
                 copyTranslators.remove(CopyId.of(partition));
                 scheduleNotification(partition.topicPartition(), true);
             } else if (remoteTopic != null && translator instanceof CopyTranslator copyTranslator) {
-                copyTranslator.setOriginTopicId(remoteTopic.origin().topicId());
+                copyTranslator.setOrigin(remoteTopic.origin());
             }
             if (topicId == null) {
                 leaderEpochs.removeTopic(partition.topic());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
@@ -101,6 +102,10 @@ class SyncCodecTest {
             copyOffset += random.nextInt(1, 3);
             originOffset += random.nextInt(8) == 0 ? -3 : random.nextInt(1, 3);
             builder.replayRecord(copyOffset, new OriginHeader(COPY.topicId(), index / 20, originOffset));
+            if (random.nextInt(6) == 0) {
+                originOffset += 5;
+                builder.advanceOriginEnd(new OriginPosition(COPY.topicId(), index / 20, originOffset), true);
+            }
         }
         return builder.build(0, 0, 1);
     }

@@ -1,0 +1,113 @@
+package io.sitemirror.worker.offsetsync.search;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.offsetsync.map.OffsetRange;
+import io.sitemirror.worker.offsetsync.map.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** One search for the first record of this copy that precedes a position, but that the committing site never got. */
+public final class GapSearch {
+    private static final long NO_RECORD = Long.MAX_VALUE;
+
+    private final CopySearch search;
+    private final List<Segment> segments;
+    private long firstOffset = NO_RECORD;
+    private boolean pending;
+
+    private GapSearch(CopySearch search) {
+        this.search = search;
+        this.segments = search.map().segments();
+    }
+
+    /**
+     * Returns that record's offset, {@code translation} if there is none, or null while headers are being read.
+     *
+     * @param gaps the gaps of the committing site's copy before {@code position}
+     */
+    public static @Nullable LocalPosition limitTranslation(
+            CopySearch search, LocalPosition translation, OriginPosition position, List<OriginGap> gaps) {
+        if (gaps.isEmpty() && search.map().segments().size() <= 1 && search.findSegmentIndex(position) == 0) {
+            return translation;
+        }
+        GapSearch gapSearch = new GapSearch(search);
+        List<OriginPosition> readEnds = new ArrayList<>(List.of(position));
+        for (OriginGap gap : gaps) {
+            readEnds.add(gap.start());
+            if (gap.start().topicId().equals(gap.end().topicId())) {
+                gapSearch.searchGap(gap);
+            }
+        }
+        int positionIndex = search.findSegmentIndex(position);
+        for (int index = 0; index < (positionIndex < 0 ? gapSearch.segments.size() : positionIndex); index++) {
+            gapSearch.searchPassedSegment(index, readEnds);
+        }
+        if (gapSearch.pending) {
+            return null;
+        }
+        return gapSearch.firstOffset < translation.offset()
+                ? search.log().createPosition(gapSearch.firstOffset, LocalPosition.Kind.BEFORE_GAP)
+                : translation;
+    }
+
+    /** Finds a record that retention removed, or one of a lost tail, of which this copy may not have learned yet. */
+    private void searchGap(OriginGap gap) {
+        OriginPosition end = gap.isRetentionLoss()
+                ? new OriginPosition(
+                        gap.end().topicId(),
+                        OriginPosition.UNKNOWN_EPOCH,
+                        gap.end().offset())
+                : new OriginPosition(gap.end().topicId(), gap.start().leaderEpoch(), Long.MAX_VALUE);
+        int firstIndex = search.findSegmentIndex(gap.start());
+        for (int index = firstIndex; index >= 0 && index < segments.size(); index++) {
+            if (segments.get(index).start().topicId().equals(end.topicId())) {
+                long offset = findUnreadRecord(gap.start(), index);
+                if (offset < findUnreadRecord(end, index)) {
+                    firstOffset = Math.min(firstOffset, offset);
+                }
+            }
+        }
+    }
+
+    /** Finds a record of a segment before the position's that no part of the committing site's copy reached. */
+    private void searchPassedSegment(int index, List<OriginPosition> readEnds) {
+        Uuid topicId = segments.get(index).start().topicId();
+        long offset = findUnreadRecord(new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0), index);
+        for (OriginPosition end : readEnds) {
+            if (end.topicId().equals(topicId)) {
+                // A later history shares this segment's records only up to its points of divergence.
+                long sharedEndOffset = end.offset();
+                for (int laterIndex = search.findSegmentIndex(end); laterIndex > index; laterIndex--) {
+                    sharedEndOffset = Math.min(
+                            sharedEndOffset, segments.get(laterIndex).start().offset());
+                }
+                offset = Math.max(
+                        offset,
+                        findUnreadRecord(new OriginPosition(topicId, end.leaderEpoch(), sharedEndOffset), index));
+            }
+        }
+        firstOffset = Math.min(firstOffset, offset);
+    }
+
+    /** Returns the offset of a segment's first retained record after {@code position}, or {@link #NO_RECORD}. */
+    private long findUnreadRecord(OriginPosition position, int segmentIndex) {
+        SplitQuery.AtOriginPosition query = search.createQuery(position, segmentIndex);
+        long offset = findNextRecord(query);
+        if (offset < search.log().getStartOffset()) {
+            offset = findNextRecord(
+                    new SplitQuery.AtOriginPosition(position, search.log().getStartOffset(), query.segmentEndOffset()));
+        }
+        return offset < query.segmentEndOffset() ? offset : NO_RECORD;
+    }
+
+    private long findNextRecord(SplitQuery query) {
+        RangeSplit split = search.findSplit(query);
+        pending |= split == null;
+        OffsetRange next = split == null ? null : split.next();
+        return next == null ? NO_RECORD : Math.max(next.copyOffset(), query.getBoundary(next));
+    }
+}

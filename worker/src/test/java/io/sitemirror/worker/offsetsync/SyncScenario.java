@@ -1,0 +1,61 @@
+package io.sitemirror.worker.offsetsync;
+
+import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
+import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.util.Random;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Each test starts with a copy that holds a fence marker and, at offsets 1 to 10, the origin offsets 100 to 109. */
+abstract class SyncScenario {
+    final SimulatedSyncSite site = new SimulatedSyncSite(new Random(0));
+    final SimulatedLog copy = site.cluster.getLog(COPY);
+    final SimulatedLog origin = site.cluster.getLog(ORIGIN);
+    Worker sink;
+    PartitionRecorder recorder;
+
+    @BeforeEach
+    void copyTenRecords() {
+        takeOver();
+        assertThat(recorder.getResumePosition()).isNull();
+        recorder.recordStart(createPosition(100));
+        copyRecords(100, 110);
+        site.advanceSeconds(1);
+    }
+
+    void takeOver() {
+        recorder = null;
+        sink = site.startWorker();
+        sink.takeOver(opened -> recorder = opened);
+        site.advanceSeconds(1);
+    }
+
+    void copyRecords(long startOffset, long endOffset) {
+        for (long offset = startOffset; offset < endOffset; offset++) {
+            site.copyRecord(recorder, new OriginHeader(origin.getTopicId(), 0, offset));
+        }
+    }
+
+    OriginPosition createPosition(long offset) {
+        return new OriginPosition(origin.getTopicId(), 0, offset);
+    }
+
+    LocalPosition toLocal(long originOffset) {
+        return site.translate(translator -> translator.toLocal(COPY, createPosition(originOffset)));
+    }
+
+    OriginPosition toOrigin(long offset, int leaderEpoch) {
+        return site.translate(translator -> translator.toOrigin(COPY, offset, leaderEpoch));
+    }
+
+    ConvertedCommit convertCommit(TopicPartition partition, long offset, int leaderEpoch) {
+        long timestampMs = site.scheduler.getCurrentTimeMillis();
+        return site.translate(translator -> translator.convertCommit(partition, offset, leaderEpoch, timestampMs));
+    }
+}

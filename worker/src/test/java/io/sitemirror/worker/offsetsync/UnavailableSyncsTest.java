@@ -1,0 +1,121 @@
+package io.sitemirror.worker.offsetsync;
+
+import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
+import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UnavailableSyncsTest extends SyncScenario {
+    @Test
+    void otherShardsDelayNoTakeover() {
+        for (int shard = 0; shard < SyncTopic.PARTITION_COUNT; shard++) {
+            if (shard != SimulatedSyncSite.SHARD) {
+                site.cluster
+                        .getLog(new TopicPartition(SyncTopic.NAME, shard))
+                        .setHealth(SimulatedLog.Health.LEADERLESS);
+            }
+        }
+        copy.deleteRecordsBefore(11);
+
+        takeOver();
+
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(110));
+    }
+
+    @Test
+    void copiesAndTranslatesWithoutItsShardAndKeepsTheStoredHistory() {
+        recorder.recordLoss(createPosition(200));
+        copyRecords(200, 210);
+        takeOverWithoutSyncs();
+
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(210));
+        copyRecords(210, 220);
+        assertThat(toLocal(215)).isEqualTo(new LocalPosition(27, Kind.EXACT));
+        assertThat(toOrigin(27, -1)).isEqualTo(createPosition(215));
+
+        restoreSyncs();
+        assertThat(recorder.getStreamStartOffset()).isEqualTo(100);
+        assertThat(convertCommit(COPY, 27, -1))
+                .isEqualTo(new ConvertedCommit(
+                        createPosition(215), true, List.of(new OriginGap(createPosition(110), createPosition(200)))));
+        copy.deleteRecordsBefore(copy.getEndOffset());
+        takeOver();
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(220));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takeoverWaitsForItsShardIfTheLastRecordsWereRemoved(boolean compacted) {
+        if (compacted) {
+            copy.compact(record -> record.offset() > 8);
+        } else {
+            copy.deleteRecordsBefore(11);
+        }
+
+        takeOverWithoutSyncs();
+
+        assertThat(recorder).isNull();
+        restoreSyncs();
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(110));
+    }
+
+    @Test
+    void translatesRecordsThatACrashedSinkDidNotReport() {
+        Worker observer = site.startWorker();
+        AtomicReference<LocalPosition> result = new AtomicReference<>();
+        observer.translator.setChangeListener(
+                (partition, invalidated) -> result.set(observer.translator.toLocal(COPY, createPosition(115))));
+        observer.translator.toLocal(COPY, createPosition(115));
+        site.advanceSeconds(20);
+        assertThat(result).hasValue(new LocalPosition(11, Kind.CLAMPED));
+
+        copyRecords(110, 120);
+        sink.process.kill();
+        site.scheduler.advanceTime(Duration.ofMillis(1_600));
+
+        assertThat(result).hasValue(new LocalPosition(16, Kind.EXACT));
+    }
+
+    @Test
+    void legacyTopicAloneHasTheMapWhileLegacyWorkersRun() {
+        assertThat(site.legacyTopicExists).isFalse();
+        sink.store.setLegacyWorkers(true);
+        copyRecords(110, 120);
+        site.advanceSeconds(1);
+        sink.process.kill();
+        site.cluster.createTopic(SyncTopic.NAME, SyncTopic.PARTITION_COUNT);
+        copy.deleteRecordsBefore(copy.getEndOffset());
+
+        takeOver();
+
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(120));
+        sink.process.kill();
+        site.cluster.deleteTopic(SyncTopic.LEGACY_NAME);
+        site.legacyTopicExists = false;
+        takeOver();
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(120));
+    }
+
+    private void takeOverWithoutSyncs() {
+        site.advanceSeconds(1);
+        sink.process.kill();
+        site.getSyncLog().setHealth(SimulatedLog.Health.LEADERLESS);
+        takeOver();
+        site.advanceSeconds(1);
+    }
+
+    private void restoreSyncs() {
+        site.getSyncLog().setHealth(SimulatedLog.Health.WRITABLE);
+        site.advanceSeconds(5);
+    }
+}
