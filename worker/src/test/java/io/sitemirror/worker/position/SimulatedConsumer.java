@@ -1,171 +1,203 @@
 package io.sitemirror.worker.position;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.testing.SimulatedProcess;
+import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 
-/** One group that reads the {@code orders} of all sites, at one site at a time, and checks P4 against its history. */
+/** One consumer process with {@code auto.offset.reset=latest}. It reads all partitions of its group at one site. */
 final class SimulatedConsumer {
-    private final String group;
-    private final SimulatedMesh mesh;
-    private final boolean usesMembership;
-    private final Map<String, Long> positions = new TreeMap<>();
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(6);
+    private static final int POLLS_PER_METADATA_REFRESH = 30;
+    private static final int MAX_POLL_RECORD_COUNT = 4;
 
-    /** By origin, the commits that a translation may still derive from. */
-    private final Map<String, TreeSet<Long>> validCommits = new HashMap<>();
+    private static final class Assignment {
+        final NumberedLog log;
+        long offset;
+        int leaderEpoch;
 
-    /** By origin, the last commit that changed an offset, and later ones that repeated a site's offset. */
-    private final Map<String, Set<Long>> latestCommits = new HashMap<>();
+        /** The offset that this consumer last fetched or committed, or -1. */
+        long knownCommit;
 
-    /** By origin, the highest commit since one last lowered a site's offset. */
-    private final Map<String, Long> maxCommitsSinceRewind = new HashMap<>();
+        boolean consumedSinceCommit;
 
-    private SimulatedSite site;
-    private long joinOffset = Long.MAX_VALUE;
+        Assignment(NumberedLog log) {
+            this.log = log;
+        }
+    }
 
-    SimulatedConsumer(String group, SimulatedMesh mesh, SimulatedSite site, boolean usesMembership) {
+    final CopyingSite site;
+    private final Map<OriginPartition, Assignment> assignments = new LinkedHashMap<>();
+    private final Set<OriginPartition> discoveredPartitions = new LinkedHashSet<>();
+
+    /** By topic, the offset in {@code __consumer_offsets} at which this member subscribed to it. */
+    private final Map<String, Long> subscriptionOffsets = new HashMap<>();
+
+    private final SimulatedGroup group;
+    private final CopyingMesh mesh;
+    private final SimulatedGroupMembers.Member member;
+    private final SimulatedProcess process;
+    private int pollCount;
+
+    SimulatedConsumer(SimulatedGroup group, CopyingMesh mesh, CopyingSite site) {
         this.group = group;
         this.mesh = mesh;
-        this.usesMembership = usesMembership;
-        startAt(site);
+        this.site = site;
+        member = new SimulatedGroupMembers.Member(
+                group.name,
+                "member-" + mesh.random.nextInt(),
+                group.client.protocol() == SimulatedGroup.Protocol.KIP_848 ? SimulatedGroup.TOPIC_PATTERN : null);
+        process = new SimulatedProcess(mesh.simulation, Duration.ZERO);
+        process.schedule(Duration.ofMillis(mesh.random.nextInt(100)), () -> {
+            pollRecords();
+            process.scheduleRepeatedly(POLL_INTERVAL, this::pollRecords);
+        });
     }
 
-    SimulatedSite getSite() {
-        return site;
-    }
-
-    /** Moves to {@code target}. After a {@code crash}, the old site lists the members until {@link #expireMembers}. */
-    void moveTo(SimulatedSite target, boolean crash) {
-        site.coordinator.readLogs();
-        if (usesMembership && !crash) {
-            site.leaveGroup(group);
+    /** Commits and leaves the group. Without a coordinator, that is the same as a crash. */
+    void close() {
+        if (isCoordinatorAvailable() && !process.isPaused()) {
+            commitOffsets();
+            site.coordinator.members.removeMember(member);
         }
-        startAt(target);
+        kill();
     }
 
-    void expireMembers() {
-        mesh.sites.stream()
-                .filter(other -> usesMembership && !other.equals(site))
-                .forEach(other -> other.leaveGroup(group));
+    /** Ends without a commit. The coordinator lists the member until its session expires. */
+    void kill() {
+        process.kill();
+        mesh.simulation.schedule(SESSION_TIMEOUT, () -> {
+            if (isCoordinatorAvailable()) {
+                site.coordinator.members.removeMember(member);
+            } else {
+                kill();
+            }
+        });
     }
 
-    /** Returns whether an open translation transaction keeps the consumer from fetching its start positions. */
-    boolean isWaitingForPositions() {
-        return positions.isEmpty() && !site.coordinator.isStable(group);
+    /** Freezes the process, which continues at its positions in memory after {@link #resume}. */
+    void pause() {
+        process.pause();
     }
 
-    /** Processes between {@code minCount} and 20 more records of each partition, if available, and commits. */
-    void consumeRecords(int minCount) {
-        if (positions.isEmpty() && site.coordinator.isStable(group)) {
-            SimulatedMesh.SITE_NAMES.forEach(origin -> positions.put(origin, fetchStartPosition(origin)));
-        }
-        positions.replaceAll((origin, position) ->
-                Math.min(site.getEndOffset(origin), position + Math.max(minCount, mesh.random.nextInt(30) - 10)));
-        // Progress that merely reaches the site's translated offset would not start a generation.
-        positions.replaceAll(
-                (origin, position) -> position == site.fetchPosition(group, origin) ? position + minCount : position);
-        positions.forEach(this::commitPosition);
+    void resume() {
+        process.resume();
     }
 
+    /** Returns whether this member had subscribed to {@code topic} before the record at {@code logOffset}. */
+    boolean isSubscribedBefore(String topic, long logOffset) {
+        return subscriptionOffsets.getOrDefault(topic, Long.MAX_VALUE) < logOffset;
+    }
+
+    /** Seeks to an offset below the last commit in each partition, and commits it. */
     void rewindPositions() {
-        positions.replaceAll((origin, position) -> position / 2);
-        positions.forEach(this::commitPosition);
-    }
-
-    /** P4, and that an active group keeps its own positions. */
-    void checkTranslation(
-            SimulatedSite target, GroupRecord.OffsetCommit commit, long recordOffset, boolean replacesOffset) {
-        String origin = target.getOrigin(commit.partition());
-        long position = commit.offset() - target.getShift(origin);
-        if (position > target.getEndOffset(origin)) {
-            throw new AssertionError("P4: " + commit + " at " + target.name + " points past the copy");
-        }
-        if (position > validCommits.get(origin).last()) {
-            throw new AssertionError("P4: " + commit + " at " + target.name + " skips records after "
-                    + validCommits.get(origin).last());
-        }
-        if (target.equals(site) && replacesOffset && recordOffset > joinOffset) {
-            throw new AssertionError(commit + " replaces an offset of the active group at " + target.name);
-        }
-    }
-
-    /** P5. From here on, no translation may derive from an earlier commit. */
-    void checkFreshness() {
-        latestCommits.forEach((origin, latest) -> {
-            for (SimulatedSite target : mesh.sites) {
-                if (target.equals(site) && usesMembership && positions.isEmpty()) {
-                    // Members that have not committed yet keep the offsets that they found.
-                    continue;
-                }
-                assertThat(target.fetchPosition(group, origin))
-                        .as("P5: %s, origin %s, at %s, consuming at %s", group, origin, target.name, site.name)
-                        .isIn(latest);
-            }
-            validCommits.get(origin).retainAll(latest);
-        });
-    }
-
-    /** Even if commits were concurrent, every other site has applied the last rewind or reports a conflict. */
-    void checkLastRewind() {
-        maxCommitsSinceRewind.forEach((origin, maxCommit) -> {
-            for (SimulatedSite target : mesh.sites) {
-                if (!target.equals(site) && !target.hasConflict(group, origin)) {
-                    assertThat(target.fetchPosition(group, origin))
-                            .as("Rewind: %s, origin %s, at %s, consuming at %s", group, origin, target.name, site.name)
-                            .isBetween(0L, maxCommit);
-                }
+        assignments.forEach((partition, assignment) -> {
+            NumberedLog log = assignment.log;
+            int committed = log.toIndex(Math.min(assignment.knownCommit, group.fetchOffset(site, partition)));
+            if (isCoordinatorAvailable() && committed > log.getStartIndex()) {
+                assignment.offset = log.toOffset(mesh.random.nextInt(log.getStartIndex(), committed));
+                assignment.leaderEpoch = -1;
+                commitOffset(partition, assignment, true);
             }
         });
     }
 
-    void resolveConflicts() {
-        site.resolveConflicts(group);
+    private boolean isCoordinatorAvailable() {
+        return group.isCoordinatorAvailable(site);
     }
 
-    private void startAt(SimulatedSite target) {
-        site = target;
-        positions.clear();
-        joinOffset = usesMembership ? site.joinGroup(group, SimulatedMesh.SITE_NAMES) : Long.MAX_VALUE;
-    }
-
-    private long fetchStartPosition(String origin) {
-        if (!validCommits.containsKey(origin)) {
-            return 0;
-        }
-        long position = site.fetchPosition(group, origin);
-        assertThat(position)
-                .as("P4: start of %s, origin %s, at %s", group, origin, site.name)
-                .isBetween(0L, validCommits.get(origin).last());
-        return position;
-    }
-
-    private void commitPosition(String origin, long position) {
-        if (position < site.fetchPosition(group, origin)) {
-            maxCommitsSinceRewind.remove(origin);
-        }
-        maxCommitsSinceRewind.merge(origin, position, Math::max);
-        if (position != site.fetchPosition(group, origin)) {
-            latestCommits.put(origin, new HashSet<>());
-        }
-        latestCommits.get(origin).add(position);
-        validCommits.computeIfAbsent(origin, unused -> new TreeSet<>()).add(position);
-        if (mesh.random.nextInt(4) > 0) {
-            site.commitPosition(group, origin, position);
+    private void pollRecords() {
+        if (!isCoordinatorAvailable()) {
+            assignments.forEach(this::processRecords);
             return;
         }
-        long offset = position + site.getShift(origin);
-        site.coordinator
-                .commitInTransaction(group, site.getPartition(origin), new OffsetAndMetadata(offset))
-                .accept(true);
-        site.coordinator
-                .commitInTransaction(group, site.getPartition(origin), new OffsetAndMetadata(offset + 1))
-                .accept(false);
+        if (assignments.size() < discoveredPartitions.size() && site.coordinator.isStable(group.name)) {
+            discoveredPartitions.forEach(partition -> assignments.computeIfAbsent(partition, this::fetchPosition));
+        }
+        assignments.forEach(this::processRecords);
+        if (pollCount % POLLS_PER_METADATA_REFRESH == 0) {
+            refreshMetadata();
+        }
+        if (++pollCount % group.client.pollsPerCommit() == 0) {
+            commitOffsets();
+        }
+    }
+
+    private void refreshMetadata() {
+        site.getLogs().keySet().stream().filter(group::readsPartition).forEach(discoveredPartitions::add);
+        List<String> topics = discoveredPartitions.stream()
+                .map(partition -> partition.toLocalPartition(site.name).topic())
+                .distinct()
+                .toList();
+        if (group.client.protocol() != SimulatedGroup.Protocol.ASSIGN && topics.size() > subscriptionOffsets.size()) {
+            long logOffset = site.coordinator.members.subscribe(member, topics);
+            topics.forEach(topic -> subscriptionOffsets.putIfAbsent(topic, logOffset));
+        }
+    }
+
+    private Assignment fetchPosition(OriginPartition partition) {
+        Assignment assignment = new Assignment(site.findLog(partition));
+        GroupRecord.OffsetCommit commit = site.coordinator.fetchOffset(group.name, assignment.log.partition);
+        assignment.knownCommit = commit == null ? -1 : commit.offset();
+        boolean inRange = assignment.knownCommit >= assignment.log.log.getStartOffset();
+        assignment.offset = inRange ? assignment.knownCommit : assignment.log.log.getEndOffset();
+        assignment.leaderEpoch = inRange ? commit.leaderEpoch() : -1;
+        if (group.client.keepsFirstEpoch() && assignment.leaderEpoch < 0) {
+            assignment.leaderEpoch = assignment.log.log.getLeaderEpoch();
+        }
+        group.checker.checkStart(site, partition, assignment.offset);
+        return assignment;
+    }
+
+    private void processRecords(OriginPartition partition, Assignment assignment) {
+        NumberedLog log = assignment.log;
+        int start = log.toIndex(assignment.offset);
+        int end = Math.min(log.getEndIndex(), start + mesh.random.nextInt(MAX_POLL_RECORD_COUNT + 1));
+        if (end > start && !site.cluster.getBrokers().isReadStalled(log.partition)) {
+            group.checker.getHistory(partition).completeRecords(start, end);
+            assignment.offset = log.toOffset(end);
+            assignment.consumedSinceCommit = true;
+            if (!group.client.keepsFirstEpoch()) {
+                assignment.leaderEpoch = log.getEntry(end - 1).leaderEpoch();
+            }
+        }
+    }
+
+    private void commitOffsets() {
+        assignments.forEach((partition, assignment) -> {
+            if (assignment.consumedSinceCommit || group.client.commitsIdlePartitions()) {
+                commitOffset(partition, assignment, false);
+            }
+        });
+    }
+
+    private void commitOffset(OriginPartition origin, Assignment assignment, boolean isRewind) {
+        TopicPartition partition = assignment.log.partition;
+        OffsetAndMetadata offset = new OffsetAndMetadata(
+                assignment.offset, Optional.of(assignment.leaderEpoch).filter(epoch -> epoch >= 0), "");
+        group.checker.recordCommit(site, origin, offset, assignment.knownCommit, isRewind);
+        assignment.knownCommit = assignment.offset;
+        assignment.consumedSinceCommit = false;
+        if (!group.client.transactional()) {
+            site.coordinator.commitOffset(group.name, partition, offset);
+            return;
+        }
+        site.coordinator.commitInTransaction(group.name, partition, offset).accept(true);
+        if (mesh.random.nextInt(4) == 0) {
+            site.coordinator
+                    .commitInTransaction(
+                            group.name, partition, new OffsetAndMetadata(assignment.log.log.getEndOffset()))
+                    .accept(false);
+        }
     }
 }

@@ -28,6 +28,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class SimulatedGroupCoordinator {
 
     private record Entry(GroupRecord.OffsetCommit commit, long recordOffset) {}
 
+    final SimulatedGroupMembers members = new SimulatedGroupMembers(this);
     final Set<String> unauthorizedGroups = new HashSet<>();
     TranslationListener listener = (commit, recordOffset, replacesOffset) -> {};
     Runnable beforeTranslation = () -> {};
@@ -56,6 +58,7 @@ final class SimulatedGroupCoordinator {
     private final Map<Key, Entry> offsets = new HashMap<>();
     private final Map<Long, Map<Key, Entry>> openTransactions = new HashMap<>();
     private final Set<ProducerIdentity> pendingVerifications = new HashSet<>();
+    private final Set<String> deletedTopics = new HashSet<>();
     private final SimulatedCluster cluster;
     private final Scheduler clock;
     private final long[] readOffsets;
@@ -107,6 +110,33 @@ final class SimulatedGroupCoordinator {
         return openTransactions.values().stream()
                 .flatMap(entries -> entries.keySet().stream())
                 .noneMatch(key -> key.group().equals(group));
+    }
+
+    /** Commits as an administrator's reset does, and returns false if the group's members prevent that. */
+    boolean resetOffset(String group, TopicPartition partition, long offset) {
+        if (members.hasMembers(group)) {
+            return false;
+        }
+        commitOffset(group, partition, new OffsetAndMetadata(offset));
+        return true;
+    }
+
+    /** Deletes {@code topic} with its committed and pending offsets. */
+    void deleteTopic(String topic) {
+        readLogs();
+        cluster.deleteTopic(topic);
+        deletedTopics.add(topic);
+        Stream.concat(Stream.of(offsets), openTransactions.values().stream())
+                .flatMap(entries -> entries.keySet().stream())
+                .filter(key -> key.partition().topic().equals(topic))
+                .distinct()
+                .forEach(key -> commitOffset(key.group(), key.partition(), null));
+    }
+
+    /** Removes the superseded records and the tombstones of the log of {@code group}, as the log cleaner does. */
+    void compactLog(String group) {
+        readLogs();
+        getLog(GroupRecord.TOPIC, group).compactByKey();
     }
 
     void truncateLog(String group, long offset) {
@@ -203,14 +233,21 @@ final class SimulatedGroupCoordinator {
         if (!openTransactions.containsKey(producer.producerId())) {
             cluster.getCoordinator().verifyPartition(producer, getPartition(GroupRecord.TOPIC, group));
         }
+        Map<TopicPartition, KafkaException> rejections = commits.keySet().stream()
+                .filter(partition -> deletedTopics.contains(partition.topic()) && cluster.getLog(partition) == null)
+                .collect(Collectors.toMap(partition -> partition, partition -> new UnknownTopicOrPartitionException()));
+        if (rejections.size() == commits.size()) {
+            return rejections;
+        }
         beforeTranslation.run();
         getLog(GroupRecord.TOPIC, group)
                 .appendTransactionalRecords(
                         producer,
                         commits.entrySet().stream()
+                                .filter(entry -> !rejections.containsKey(entry.getKey()))
                                 .map(entry -> createCommit(group, entry.getKey(), entry.getValue()))
                                 .toList());
-        return Map.of();
+        return rejections;
     }
 
     private LogRecord createCommit(String group, TopicPartition partition, @Nullable OffsetAndMetadata offset) {
@@ -238,7 +275,9 @@ final class SimulatedGroupCoordinator {
                         : offsets;
                 entries.put(new Key(commit.group(), commit.partition()), new Entry(commit, record.offset()));
             } else if (content instanceof GroupRecord.OffsetRemoval removal) {
-                offsets.remove(new Key(removal.group(), removal.partition()));
+                Key key = new Key(removal.group(), removal.partition());
+                offsets.remove(key);
+                openTransactions.values().forEach(entries -> entries.remove(key));
             }
         }
     }

@@ -4,6 +4,7 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.runtime.TimerQueue;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** A scheduler with virtual time, driven by the test's thread. */
 public final class ManualScheduler implements Scheduler {
@@ -20,6 +21,18 @@ public final class ManualScheduler implements Scheduler {
             timers.runNext();
         }
         nowNanos = endNanos;
+    }
+
+    /** Advances in steps of 5 ms until {@code condition} holds, and returns false if it does not within {@code timeout}. */
+    public boolean advanceUntil(BooleanSupplier condition, Duration timeout) {
+        long deadlineNanos = nowNanos + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (nowNanos >= deadlineNanos) {
+                return false;
+            }
+            advanceTime(Duration.ofMillis(5));
+        }
+        return true;
     }
 
     @Override

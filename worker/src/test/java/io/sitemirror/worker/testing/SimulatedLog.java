@@ -9,12 +9,16 @@ import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.runtime.Scheduler;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
@@ -99,6 +103,9 @@ public final class SimulatedLog {
 
     /** Returns up to {@code maxCount} retained batches that end at or after {@code offset}. */
     public List<LogBatch> getBatches(long offset, int maxCount) {
+        if (offset >= endOffset) {
+            return List.of();
+        }
         int index = entries.size();
         while (index > 0 && entries.get(index - 1).batch().lastOffset() >= Math.max(offset, startOffset)) {
             index--;
@@ -232,6 +239,25 @@ public final class SimulatedLog {
     public void compact(Predicate<LogRecord> isObsolete) {
         entries.replaceAll(entry ->
                 new Entry(filterRecords(entry.batch(), isObsolete.negate()), entry.nextSequence(), entry.timestamp()));
+    }
+
+    /** Keeps only markers and each key's last committed value below the last stable offset, and the last batch. */
+    public void compactByKey() {
+        long cleanableEnd = Math.min(getLastStableOffset(), endOffset - 1);
+        Set<LogRecord> obsolete = Collections.newSetFromMap(new IdentityHashMap<>());
+        Map<ByteBuffer, LogRecord> lastRecords = new HashMap<>();
+        for (LogBatch batch : getBatches(0, Integer.MAX_VALUE)) {
+            if (batch.lastOffset() < cleanableEnd) {
+                obsolete.addAll(batch.readRecords());
+                if (!isAborted(batch)) {
+                    batch.readRecords().forEach(record -> lastRecords.put(record.key(), record));
+                }
+            }
+        }
+        lastRecords.values().stream().filter(record -> record.value() != null).forEach(obsolete::remove);
+        compact(obsolete::contains);
+        entries.removeIf(entry ->
+                !entry.batch().isMarker() && entry.batch().readRecords().isEmpty());
     }
 
     /** Answers OffsetsForLeaderEpoch. */

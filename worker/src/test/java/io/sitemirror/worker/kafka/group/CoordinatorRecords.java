@@ -9,6 +9,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
@@ -54,6 +58,24 @@ public final class CoordinatorRecords {
                                     .array()));
         }
         return createRecord(new GroupMetadataKey().setGroup(group), value, version, 0);
+    }
+
+    /** Returns a KIP-848 member that subscribes to {@code pattern}, or a tombstone if that is null. */
+    public static LogRecord createPatternMember(String group, String memberId, @Nullable String pattern) {
+        return createRecord(
+                new ConsumerGroupMemberMetadataKey().setGroupId(group).setMemberId(memberId),
+                pattern == null ? null : new ConsumerGroupMemberMetadataValue().setSubscribedTopicRegex(pattern),
+                0,
+                0);
+    }
+
+    /** Returns the topics that match a KIP-848 group's {@code pattern}, or a tombstone if {@code topics} is null. */
+    public static LogRecord createPatternMatches(String group, String pattern, @Nullable List<String> topics) {
+        return createRecord(
+                new ConsumerGroupRegularExpressionKey().setGroupId(group).setRegularExpression(pattern),
+                topics == null ? null : new ConsumerGroupRegularExpressionValue().setTopics(topics),
+                0,
+                0);
     }
 
     static LogRecord createRecord(ApiMessage key, @Nullable ApiMessage value, int version, long timeMs) {

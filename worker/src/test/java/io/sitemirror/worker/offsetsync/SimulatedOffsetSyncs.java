@@ -1,0 +1,108 @@
+package io.sitemirror.worker.offsetsync;
+
+import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.search.HeaderCache;
+import io.sitemirror.worker.offsetsync.store.BatchingSyncRecorder;
+import io.sitemirror.worker.offsetsync.store.SyncStore;
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
+import io.sitemirror.worker.offsetsync.translation.SiteTranslator;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.testing.SimulatedCluster;
+import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.testing.SimulatedProcess;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
+
+/** One worker's production store, recorder and translator on a {@link SimulatedCluster}. */
+public class SimulatedOffsetSyncs implements SyncTopic, LeaderEpochs {
+    public final OffsetTranslator translator;
+    public final SyncRecorder recorder;
+    private final SimulatedCluster cluster;
+    private final SimulatedProcess process;
+    private final List<Runnable> updateListeners = new ArrayList<>();
+    private final Map<TopicIdPartition, Integer> leaderEpochs = new HashMap<>();
+    private boolean updatePending;
+    private long requestNanos;
+
+    public SimulatedOffsetSyncs(
+            SimulatedCluster cluster,
+            SimulatedProcess process,
+            ObservableValue<TopicCatalog> catalog,
+            ProblemRegistry problems) {
+        this.cluster = cluster;
+        this.process = process;
+        requestNanos = process.getNanoTime();
+        LogReader reader = cluster.createLogReader(process);
+        SyncStore store = new SyncStore(process, reader, this, catalog, problems);
+        translator = new SiteTranslator(process, reader, this, store, catalog, new HeaderCache.Budget(64, 8), problems);
+        recorder = new BatchingSyncRecorder(process, reader, store, problems);
+    }
+
+    @Override
+    public void ensureExists(Consumer<Uuid> onReady) {
+        SimulatedLog log = cluster.getLog(new TopicPartition(NAME, 0));
+        onReady.accept(log == null ? cluster.createTopic(NAME, PARTITION_COUNT) : log.getTopicId());
+    }
+
+    @Override
+    public void append(int index, byte[] key, byte[] value, Consumer<Exception> onCompletion) {
+        TopicPartition partition = new TopicPartition(NAME, index);
+        LogRecord record =
+                new LogRecord(0, 0, ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value), new Header[0]);
+        cluster.sendWrite(
+                process,
+                partition,
+                () -> cluster.getLog(partition).appendRecords(List.of(record)),
+                offset -> onCompletion.accept(null),
+                onCompletion::accept);
+    }
+
+    @Override
+    public int getLeaderEpoch(TopicIdPartition partition) {
+        return leaderEpochs.getOrDefault(partition, -1);
+    }
+
+    @Override
+    public void requestUpdate() {
+        if (!updatePending) {
+            updatePending = true;
+            long nowNanos = process.getNanoTime();
+            process.schedule(Duration.ofMillis(50), () -> {
+                updatePending = false;
+                requestNanos = nowNanos;
+                leaderEpochs.clear();
+                for (TopicPartition partition : cluster.getPartitions()) {
+                    SimulatedLog log = cluster.getLog(partition);
+                    leaderEpochs.put(new TopicIdPartition(log.getTopicId(), partition), log.getLeaderEpoch());
+                }
+                updateListeners.forEach(Runnable::run);
+            });
+        }
+    }
+
+    @Override
+    public long getRequestNanos() {
+        return requestNanos;
+    }
+
+    @Override
+    public void addUpdateListener(Runnable listener) {
+        updateListeners.add(listener);
+    }
+
+    @Override
+    public void removeTopic(String topic) {}
+}

@@ -1,0 +1,155 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
+import io.sitemirror.worker.sink.SimulatedSink;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** A site with brokers and producers, whose workers also run the production sink and offset syncs. */
+final class CopyingSite extends AbstractSite {
+    static final int BROKER_COUNT = 9;
+
+    /** The local origin topics that a producer writes. */
+    final Set<String> producedTopics = new TreeSet<>();
+
+    /** Whether no records arrive, as in a backlog. Checkpoints still do. */
+    boolean feedStalled;
+
+    /** Whether producers, consumers and workers are down. */
+    boolean dark;
+
+    private final Map<String, OriginTopic> originTopics = new TreeMap<>();
+    private final Map<String, RemoteTopic> copies = new TreeMap<>();
+    private final Map<OriginPartition, NumberedLog> logs = new LinkedHashMap<>();
+    private final CopyingMesh mesh;
+
+    CopyingSite(CopyingMesh mesh, String name) {
+        super(mesh, name);
+        this.mesh = mesh;
+        cluster.getBrokers().setBrokerCount(BROKER_COUNT);
+    }
+
+    @Override
+    OffsetTranslator startRecordPath(Worker worker) {
+        SimulatedOffsetSyncs syncs = new SimulatedOffsetSyncs(cluster, worker.process, catalog, worker.problems);
+        SimulatedSink.start(
+                name,
+                cluster,
+                worker.process,
+                new SimulatedFeed(mesh, this, worker.process),
+                syncs.recorder,
+                worker.membership,
+                mesh.config,
+                catalog,
+                worker.problems);
+        return syncs.translator;
+    }
+
+    boolean hasLiveWorker() {
+        return workers.get(0).isAlive() || workers.get(1).isAlive();
+    }
+
+    /** Returns the kinds of the problems that the live workers report for {@code subject}. */
+    List<String> getProblemKinds(String subject) {
+        return workers.stream()
+                .filter(Worker::isAlive)
+                .flatMap(worker -> worker.problems.getProblems().stream())
+                .filter(problem -> problem.subject().equals(subject))
+                .map(Problem::kind)
+                .toList();
+    }
+
+    /** Returns the local origin partitions and copies. */
+    Map<OriginPartition, NumberedLog> getLogs() {
+        return logs;
+    }
+
+    @Nullable
+    NumberedLog findLog(OriginPartition partition) {
+        return logs.get(partition);
+    }
+
+    /** Adds a partition to the origin topic {@code topic}, which is created if it is missing, and produces to it. */
+    void addPartition(String topic) {
+        OriginTopic previous = originTopics.get(topic);
+        int partitionCount = previous == null ? 1 : previous.partitionCount() + 1;
+        Uuid topicId = createPartitions(name, topic, partitionCount);
+        originTopics.put(topic, new OriginTopic(name, topic, topicId, partitionCount, Map.of()));
+        producedTopics.add(topic);
+    }
+
+    void produceRecords() {
+        logs.forEach((partition, log) -> {
+            if (!dark
+                    && partition.site().equals(name)
+                    && producedTopics.contains(partition.topic())
+                    && !cluster.getBrokers().isWriteStalled(log.partition)) {
+                log.produceRecords(mesh.random);
+            }
+        });
+    }
+
+    List<String> getCopyNames() {
+        return List.copyOf(copies.keySet());
+    }
+
+    void deleteCopy(String copyName) {
+        copies.remove(copyName);
+        logs.values().removeIf(log -> log.partition.topic().equals(copyName));
+        coordinator.deleteTopic(copyName);
+    }
+
+    /** Creates the copies of the topics that reachable sites export, and publishes the catalog, as a site's leader does. */
+    void reconcileTopics() {
+        if (!hasLiveWorker()) {
+            return;
+        }
+        for (CopyingSite origin : mesh.sites) {
+            if (!origin.equals(this) && origin.hasLiveWorker() && mesh.isConnected(origin, this)) {
+                for (OriginTopic topic : origin.catalog.get().exportedTopics().values()) {
+                    String copyName = OriginPartition.getRemoteTopicName(origin.name, topic.name());
+                    Uuid copyId = createPartitions(origin.name, topic.name(), topic.partitionCount());
+                    copies.put(
+                            copyName, new RemoteTopic(topic, copyName, copyId, topic.partitionCount(), 1 << 20, true));
+                }
+            }
+        }
+        TopicCatalog current = new TopicCatalog(true, new TreeMap<>(originTopics), new TreeMap<>(copies), Map.of());
+        if (!current.equals(catalog.get())) {
+            catalog.set(current);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    /** Creates the missing local partitions of a topic of {@code originSite}, and returns the local topic ID. */
+    private Uuid createPartitions(String originSite, String topic, int partitionCount) {
+        for (int index = 0; index < partitionCount; index++) {
+            logs.computeIfAbsent(new OriginPartition(originSite, topic, index), origin -> {
+                TopicPartition partition = origin.toLocalPartition(name);
+                if (partition.partition() == 0) {
+                    cluster.createTopic(partition.topic(), 1);
+                }
+                cluster.increasePartitionCount(partition.topic(), partitionCount);
+                return new NumberedLog(partition, cluster.getLog(partition), mesh.simulation);
+            });
+        }
+        return logs.get(new OriginPartition(originSite, topic, 0)).log.getTopicId();
+    }
+}

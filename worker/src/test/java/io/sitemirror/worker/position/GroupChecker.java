@@ -1,0 +1,290 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/** Checks P4 and P5 for one group, from its consumers' history, the faults, and the coordinators' offsets. */
+final class GroupChecker {
+    static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final long MAX_UNAFFECTED_AGE_NANOS =
+            Duration.ofMillis(2_500).toNanos();
+
+    private final Map<OriginPartition, PartitionHistory> histories = new HashMap<>();
+    private final Map<CopyingSite, Long> lastActiveNanos = new HashMap<>();
+
+    /** By log, the time up to which its records must be reflected in the group's offset. */
+    private final Map<NumberedLog, Long> dueRecordsNanos = new HashMap<>();
+
+    /** By site and origin topic name, when the group first had an offset. */
+    private final Map<CopyingSite, Map<String, Long>> firstOffsetNanos = new HashMap<>();
+
+    /** The logs in which the workers have had the time to give the group an offset. */
+    private final Set<NumberedLog> logsWithDueOffset = new HashSet<>();
+
+    private final SimulatedGroup group;
+    private final CopyingMesh mesh;
+    private final FaultInjector faults;
+    private final OracleResults results;
+    private boolean conflictPermitted;
+
+    GroupChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector faults, OracleResults results) {
+        this.group = group;
+        this.mesh = mesh;
+        this.faults = faults;
+        this.results = results;
+    }
+
+    PartitionHistory getHistory(OriginPartition partition) {
+        return histories.computeIfAbsent(partition, unused -> new PartitionHistory());
+    }
+
+    long getLastActiveNanos(CopyingSite site) {
+        return lastActiveNanos.getOrDefault(site, 0L);
+    }
+
+    /** Returns how many records of {@code log} have been there long enough for a clamped position to follow them. */
+    int getDueEndIndex(NumberedLog log) {
+        return log.getEndIndexAt(dueRecordsNanos.getOrDefault(log, 0L));
+    }
+
+    void recordActivity() {
+        for (CopyingSite site : mesh.sites) {
+            if (group.isActive(site)) {
+                lastActiveNanos.put(site, mesh.simulation.getNanoTime());
+            }
+        }
+    }
+
+    /**
+     * Records a commit that is about to be made.
+     *
+     * @param knownCommit the offset that the client expects to replace, or -1
+     */
+    void recordCommit(
+            CopyingSite site, OriginPartition partition, OffsetAndMetadata commit, long knownCommit, boolean isRewind) {
+        PartitionHistory history = getHistory(partition);
+        NumberedLog log = site.findLog(partition);
+        long replaced = group.fetchOffset(site, partition);
+        int position = log.toIndex(commit.offset());
+        boolean resemblesReset = commit.leaderEpoch().isEmpty()
+                && !site.coordinator.members.hasMembers(group.name)
+                && commit.offset() != replaced;
+        if (isRewind) {
+            history.addRewind(site.name, position);
+        } else if (knownCommit < 0 || commit.offset() < replaced || resemblesReset) {
+            history.addPossibleRewind(site.name);
+        }
+        if (replaced != knownCommit) {
+            // The consumer has not read the translation that it replaces, so this resembles a seek.
+            history.completeRecords(log.toIndex(replaced), position);
+        }
+        conflictPermitted |= replaced != knownCommit || (knownCommit < 0 && history.hasCommitOutside(site.name));
+        history.addCommit(site.name, position, mesh.simulation.getNanoTime());
+        lastActiveNanos.put(site, mesh.simulation.getNanoTime());
+        mesh.traceEvent(
+                "{}: {} {} {} record {} (offset {}, epoch {}, replaces offset {})",
+                site,
+                group.name,
+                isRewind ? "rewinds" : "commits",
+                describePartition(partition),
+                position,
+                commit.offset(),
+                commit.leaderEpoch().orElse(-1),
+                replaced);
+    }
+
+    /** Records that the workers of {@code site} can no longer tell whether its last commits followed a rewind. */
+    void recordLostHistory(CopyingSite site) {
+        histories
+                .values()
+                .forEach(history -> history.repeatLastCommitAsPossibleRewind(site.name, mesh.simulation.getNanoTime()));
+    }
+
+    void checkStart(CopyingSite site, OriginPartition partition, long offset) {
+        checkPosition(site, partition);
+        NumberedLog log = site.findLog(partition);
+        mesh.traceEvent(
+                "{}: {} starts {} at record {} (committed offset {})",
+                site,
+                group.name,
+                describePartition(partition),
+                log.toIndex(offset),
+                group.fetchOffset(site, partition));
+        if (offset != group.fetchOffset(site, partition) || offset == log.log.getStartOffset()) {
+            // The consumer started before its first offset was due, or retention has deleted its records.
+            getHistory(partition).completeRecords(0, log.toIndex(offset));
+        }
+    }
+
+    void checkTranslation(CopyingSite site, GroupRecord.OffsetCommit commit, long logOffset, boolean replacesOffset) {
+        site.getLogs().forEach((partition, log) -> {
+            if (!log.partition.equals(commit.partition())) {
+                return;
+            }
+            int position = log.toIndex(commit.offset());
+            int maxPosition = Math.max(getHistory(partition).getMaxCommit(), log.getStartIndex());
+            mesh.traceEvent(
+                    "{}: {} gets {} record {} (offset {})",
+                    site,
+                    group.name,
+                    describePartition(partition),
+                    position,
+                    commit.offset());
+            results.checkCondition(
+                    Oracle.WITHIN_LOG,
+                    commit.offset() <= log.log.getEndOffset(),
+                    () -> describePosition(site, partition, position) + ", past the log end");
+            results.checkCondition(
+                    Oracle.NO_SKIP,
+                    position <= maxPosition,
+                    () -> describePosition(site, partition, position) + ", expected at most " + maxPosition);
+            SimulatedConsumer consumer = group.findConsumer(site);
+            if (consumer != null && consumer.isSubscribedBefore(log.partition.topic(), logOffset)) {
+                results.checkCondition(
+                        Oracle.MEMBERS_KEEP_OFFSETS,
+                        !replacesOffset,
+                        () -> describePosition(site, partition, position) + ", which replaced the offset of a member");
+            }
+        });
+        checkConflicts();
+    }
+
+    /** Makes the commits due that P5 covers by now, and checks the start that a consumer would make at each site. */
+    void checkPositions() {
+        recordActivity();
+        checkConflicts();
+        for (CopyingSite site : mesh.sites) {
+            for (OriginPartition partition : site.getLogs().keySet()) {
+                if (group.readsPartition(partition)) {
+                    markCommitsDue(site, partition);
+                    checkPosition(site, partition);
+                }
+            }
+        }
+    }
+
+    String describePosition(CopyingSite site, OriginPartition partition, int position) {
+        return "%s (%s) has record %d of %s at %s"
+                .formatted(group.name, group.client.protocol(), position, describePartition(partition), site);
+    }
+
+    private static String describePartition(OriginPartition partition) {
+        return partition.site() + "/" + partition.topic() + "-" + partition.partition();
+    }
+
+    private void checkConflicts() {
+        boolean reported = mesh.sites.stream()
+                .anyMatch(site -> site.getProblemKinds(group.name).contains("position_conflict"));
+        if (!conflictPermitted) {
+            results.checkCondition(
+                    Oracle.NO_FALSE_CONFLICT,
+                    !reported,
+                    () -> group.name + " (" + group.client.protocol() + ") is in a conflict");
+        } else if (reported) {
+            histories.values().forEach(history -> history.discardBounds(mesh.simulation.getNanoTime()));
+        }
+    }
+
+    private void markCommitsDue(CopyingSite target, OriginPartition partition) {
+        long nowNanos = mesh.simulation.getNanoTime();
+        long dueNanos = nowNanos - MAX_AGE_NANOS;
+        NumberedLog log = target.findLog(partition);
+        Map<String, Long> knownTopics = firstOffsetNanos.computeIfAbsent(target, unused -> new HashMap<>());
+        if (group.fetchOffset(target, partition) >= 0) {
+            knownTopics.putIfAbsent(partition.topic(), nowNanos);
+        }
+        if (getLastFaultNanos(target, partition) > dueNanos) {
+            return;
+        }
+        // Only the pattern of a KIP-848 group tells the brokers that it reads a topic of another name.
+        String knownTopic =
+                group.client.protocol() == SimulatedGroup.Protocol.KIP_848 ? SimulatedGroup.TOPIC : partition.topic();
+        if (knownTopics.getOrDefault(knownTopic, nowNanos) <= dueNanos) {
+            logsWithDueOffset.add(log);
+        }
+        if (getLastActiveNanos(target) > dueNanos) {
+            return;
+        }
+        dueRecordsNanos.put(log, dueNanos);
+        for (CopyingSite source : mesh.sites) {
+            if (!source.equals(target)
+                    && getLastFaultNanos(source, partition) <= dueNanos
+                    && faults.getLastCutNanos(source, target) <= dueNanos) {
+                getHistory(partition).markCommitsDue(source.name, target.name, dueNanos);
+                if (Math.max(faults.getLastWorkerChangeNanos(source), faults.getLastWorkerChangeNanos(target))
+                        <= dueNanos) {
+                    checkBrokerIsolation(source, target, partition);
+                }
+            }
+        }
+    }
+
+    /** Returns until when {@code site} lacked the partition, or a fault suspended P5 for the group's position in it. */
+    private long getLastFaultNanos(CopyingSite site, OriginPartition partition) {
+        NumberedLog log = site.findLog(partition);
+        return log == null
+                ? Long.MAX_VALUE
+                : Math.max(
+                        Math.max(log.creationNanos, faults.getLastImpairedNanos(site)),
+                        Math.max(
+                                faults.getLastStallNanos(site, log.partition),
+                                faults.getLastStallNanos(
+                                        site, site.coordinator.getPartition(GroupRecord.TOPIC, group.name))));
+    }
+
+    private void checkBrokerIsolation(CopyingSite source, CopyingSite target, OriginPartition partition) {
+        if (source.cluster.getBrokers().isFailoverInProgress()
+                || target.cluster.getBrokers().isFailoverInProgress()) {
+            long dueNanos = mesh.simulation.getNanoTime() - MAX_UNAFFECTED_AGE_NANOS;
+            int bound = getHistory(partition).getLowerBound(source.name, dueNanos);
+            if (bound > getHistory(partition).getLowerBound(target.name)
+                    && bound <= target.findLog(partition).getEndIndexAt(dueNanos)) {
+                checkLowerBound(Oracle.BROKER_ISOLATION, target, partition, bound);
+            }
+        }
+    }
+
+    /** Checks that a start at {@code site} repeats no record before {@code bound}. */
+    void checkLowerBound(Oracle oracle, CopyingSite site, OriginPartition partition, int bound) {
+        if (bound > 0) {
+            long offset = group.fetchOffset(site, partition);
+            int position = offset < 0 ? -1 : site.findLog(partition).toIndex(offset);
+            results.checkCondition(
+                    oracle,
+                    position >= bound,
+                    () -> describePosition(site, partition, position) + ", expected at least " + bound);
+        }
+    }
+
+    private void checkPosition(CopyingSite site, OriginPartition partition) {
+        PartitionHistory history = getHistory(partition);
+        NumberedLog log = site.findLog(partition);
+        long offset = group.fetchOffset(site, partition);
+        checkLowerBound(
+                Oracle.BOUNDED_REPEATS,
+                site,
+                partition,
+                Math.min(history.getLowerBound(site.name), getDueEndIndex(log)));
+        if (logsWithDueOffset.contains(log) && log.getEndIndex() > history.getProcessedEnd()) {
+            results.checkCondition(
+                    Oracle.NO_SKIP_AT_LATEST,
+                    offset >= 0,
+                    () -> describePosition(site, partition, log.getEndIndex())
+                            + " because it has no offset, expected at most " + history.getProcessedEnd());
+        }
+        int bound = Math.max(history.getUpperBound(site.name), log.getStartIndex());
+        if (offset >= 0 && bound < history.getMaxCommit()) {
+            results.checkCondition(
+                    Oracle.REWIND_KEPT,
+                    log.toIndex(offset) <= bound,
+                    () -> describePosition(site, partition, log.toIndex(offset)) + ", expected at most " + bound);
+        }
+    }
+}

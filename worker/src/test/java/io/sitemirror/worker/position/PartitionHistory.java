@@ -1,0 +1,168 @@
+package io.sitemirror.worker.position;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one group has processed and committed in one origin partition, and the bounds that follow for each site's
+ * position. Positions are the record indexes of {@link NumberedLog}. Nothing here comes from a worker.
+ *
+ * <p>A commit is <em>due</em> at a site once P5 requires the site to reflect it. The furthest due commit is a lower
+ * bound, except that a rewind which that commit may not have known of can lower it. A due rewind is an upper bound.
+ */
+final class PartitionHistory {
+    /** A commit, with the indexes of the rewinds that were due at its site. */
+    private record Commit(long timeNanos, int position, BitSet knownRewinds) {}
+
+    /** A rewind, or an event that the merge rule cannot distinguish from one. */
+    private static final class Rewind {
+        /** The records that need no further processing; null if the application intended no rewind. */
+        @Nullable
+        BitSet completedRecords;
+
+        /** The lowest commit at any site since this rewind. */
+        int minPosition = Integer.MAX_VALUE;
+    }
+
+    private static final class SiteHistory {
+        final List<Commit> commits = new ArrayList<>();
+        final Map<String, Integer> dueCommitCounts = new HashMap<>();
+
+        /** The furthest due commit, by the rewinds that it knew of. */
+        final Map<BitSet, Integer> maxDuePositions = new HashMap<>();
+
+        final BitSet dueRewinds = new BitSet();
+
+        void addDueCommit(Commit commit) {
+            maxDuePositions.merge(commit.knownRewinds(), commit.position(), Math::max);
+            dueRewinds.or(commit.knownRewinds());
+        }
+    }
+
+    private final List<Rewind> rewinds = new ArrayList<>();
+    private final Map<String, SiteHistory> sites = new HashMap<>();
+    private int processedEnd;
+    private int maxCommit;
+
+    /** Returns the first record that the group has never processed. */
+    int getProcessedEnd() {
+        return processedEnd;
+    }
+
+    int getMaxCommit() {
+        return maxCommit;
+    }
+
+    /** Records that the records from {@code start} up to {@code end} were processed, or that no promise covers them. */
+    void completeRecords(int start, int end) {
+        processedEnd = Math.max(processedEnd, end);
+        for (Rewind rewind : rewinds) {
+            if (rewind.completedRecords != null && start < end) {
+                rewind.completedRecords.set(start, end);
+            }
+        }
+    }
+
+    /** Records that the next commit at {@code site} requires the records from {@code position} on to be processed. */
+    void addRewind(String site, int position) {
+        BitSet completedRecords = new BitSet();
+        completedRecords.set(0, position);
+        addPossibleRewind(site);
+        rewinds.get(rewinds.size() - 1).completedRecords = completedRecords;
+    }
+
+    /** Records that the next commit at {@code site} may be taken for a rewind. */
+    void addPossibleRewind(String site) {
+        getSite(site).dueRewinds.set(rewinds.size());
+        rewinds.add(new Rewind());
+    }
+
+    void addCommit(String site, int position, long timeNanos) {
+        maxCommit = Math.max(maxCommit, position);
+        rewinds.forEach(rewind -> rewind.minPosition = Math.min(rewind.minPosition, position));
+        SiteHistory history = getSite(site);
+        Commit commit = new Commit(timeNanos, position, (BitSet) history.dueRewinds.clone());
+        history.commits.add(commit);
+        history.addDueCommit(commit);
+    }
+
+    /** Makes the commits of {@code source} up to {@code timeNanos} due at {@code target}. */
+    void markCommitsDue(String source, String target, long timeNanos) {
+        List<Commit> commits = getSite(source).commits;
+        SiteHistory history = getSite(target);
+        int count = history.dueCommitCounts.getOrDefault(source, 0);
+        while (count < commits.size() && commits.get(count).timeNanos() <= timeNanos) {
+            history.addDueCommit(commits.get(count++));
+        }
+        history.dueCommitCounts.put(source, count);
+    }
+
+    boolean hasCommitOutside(String site) {
+        return sites.entrySet().stream()
+                .anyMatch(entry -> !entry.getKey().equals(site)
+                        && !entry.getValue().commits.isEmpty());
+    }
+
+    void repeatLastCommitAsPossibleRewind(String site, long timeNanos) {
+        List<Commit> commits = getSite(site).commits;
+        if (!commits.isEmpty()) {
+            addPossibleRewind(site);
+            addCommit(site, commits.get(commits.size() - 1).position(), timeNanos);
+        }
+    }
+
+    int getLowerBound(String site) {
+        int bound = 0;
+        for (Map.Entry<BitSet, Integer> entry : getSite(site).maxDuePositions.entrySet()) {
+            bound = Math.max(bound, applyUnknownRewinds(entry.getValue(), entry.getKey()));
+        }
+        return bound;
+    }
+
+    /** Returns the lower bound of a site that reflects the commits of {@code source} up to {@code timeNanos}. */
+    int getLowerBound(String source, long timeNanos) {
+        List<Commit> commits = getSite(source).commits;
+        for (int index = commits.size() - 1; index >= 0; index--) {
+            Commit commit = commits.get(index);
+            if (commit.timeNanos() <= timeNanos) {
+                return applyUnknownRewinds(commit.position(), commit.knownRewinds());
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the first record that a rewind which is due at {@code site} still requires, or the maximum integer. */
+    int getUpperBound(String site) {
+        int bound = Integer.MAX_VALUE;
+        for (int index = 0; index < rewinds.size(); index++) {
+            BitSet completedRecords = rewinds.get(index).completedRecords;
+            if (completedRecords != null && getSite(site).dueRewinds.get(index)) {
+                bound = Math.min(bound, completedRecords.nextClearBit(0));
+            }
+        }
+        return bound;
+    }
+
+    /** Discards both bounds, as a reported conflict does. They return as the sites' later commits become due. */
+    void discardBounds(long timeNanos) {
+        rewinds.clear();
+        sites.clear();
+        for (String site : AbstractMesh.SITE_NAMES) {
+            addPossibleRewind(site);
+            addCommit(site, 0, timeNanos);
+        }
+    }
+
+    private int applyUnknownRewinds(int position, BitSet knownRewinds) {
+        int firstUnknown = knownRewinds.nextClearBit(0);
+        return firstUnknown < rewinds.size() ? Math.min(position, rewinds.get(firstUnknown).minPosition) : position;
+    }
+
+    private SiteHistory getSite(String site) {
+        return sites.computeIfAbsent(site, unused -> new SiteHistory());
+    }
+}

@@ -1,0 +1,309 @@
+package io.sitemirror.worker.position;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** One seed: two groups go through random episodes on a {@link CopyingMesh}, under random faults and every oracle. */
+final class PositionSimulation {
+    private static final int EPISODE_COUNT = 2;
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+    /** What operators and applications do. */
+    enum Episode {
+        ROLLING_MOVE,
+        RAPID_MOVES,
+        PLANNED_MOVE,
+        CLAMPED_MOVE,
+        CONSUMPTION_DURING_CUT,
+        RETURNING_CONSUMER,
+        REWIND,
+        DARK_SITE,
+        TOPIC_CHANGE,
+        DELETED_COPY,
+        RETENTION,
+        COMPACTION,
+        BROKER_FAILURE
+    }
+
+    private final CopyingMesh mesh;
+    private final Random random;
+    private final FaultInjector faults;
+    private final OracleResults results;
+    private final List<SimulatedGroup> groups;
+    private final List<ReportChecker> reportCheckers;
+
+    /** The probability of a fault in each second. */
+    private double faultProbability;
+
+    /** The site at which the groups consume between episodes. */
+    private CopyingSite activeSite;
+
+    PositionSimulation(long seed) {
+        mesh = new CopyingMesh(seed);
+        random = mesh.random;
+        faults = new FaultInjector(mesh);
+        results = new OracleResults(mesh);
+        groups = Stream.of("group-a", "group-b")
+                .map(name -> new SimulatedGroup(name, mesh, faults, results))
+                .toList();
+        reportCheckers = groups.stream()
+                .map(group -> new ReportChecker(group, mesh, faults, results))
+                .toList();
+        activeSite = mesh.drawSite(null);
+        for (CopyingSite site : mesh.sites) {
+            site.coordinator.listener = (commit, logOffset, replacesOffset) -> groups.stream()
+                    .filter(group -> group.name.equals(commit.group()))
+                    .forEach(group -> group.checker.checkTranslation(site, commit, logOffset, replacesOffset));
+        }
+        mesh.simulation.scheduleRepeatedly(CHECK_INTERVAL, () -> {
+            faults.recordFaults();
+            groups.forEach(group -> group.checker.checkPositions());
+            reportCheckers.forEach(ReportChecker::checkAges);
+        });
+    }
+
+    OracleResults runEpisodes() {
+        CopyingSite origin = mesh.drawSite(null);
+        origin.addPartition(SimulatedGroup.TOPIC);
+        if (random.nextBoolean()) {
+            mesh.drawSite(null).addPartition(SimulatedGroup.TOPIC);
+        }
+        advanceSeconds(3);
+        startConsumers(activeSite);
+        advanceSeconds(random.nextInt(8) == 0 ? 1 : 8);
+        faultProbability = mesh.drawElement(List.of(0.0, 0.1, 0.5));
+        for (int index = 0; index < EPISODE_COUNT; index++) {
+            runEpisode(mesh.drawElement(List.of(Episode.values())));
+        }
+        checkRecovery();
+        return results;
+    }
+
+    private void runEpisode(Episode episode) {
+        results.episodes.add(episode);
+        mesh.traceEvent("episode {}", episode);
+        CopyingSite otherSite = mesh.drawSite(activeSite);
+        switch (episode) {
+            case ROLLING_MOVE -> moveGroups(otherSite, random.nextInt(1, 16));
+            case RAPID_MOVES -> moveRapidly();
+            case PLANNED_MOVE -> moveWithFailover(otherSite);
+            case CLAMPED_MOVE -> moveOntoClampedPositions(otherSite);
+            case CONSUMPTION_DURING_CUT -> consumeOnBothSidesOfCut(otherSite);
+            case RETURNING_CONSUMER -> resumeOldConsumers(otherSite);
+            case REWIND -> rewindAndMove(otherSite);
+            case DARK_SITE -> moveFromDarkSite(otherSite);
+            case TOPIC_CHANGE -> changeTopics();
+            case DELETED_COPY -> deleteCopy(mesh.drawSite(null));
+            case RETENTION -> deleteUnreadRecords(otherSite);
+            case COMPACTION -> compactWhileWorkersAreDown(otherSite);
+            case BROKER_FAILURE -> {
+                faults.failBroker(mesh.drawSite(null));
+                advanceSeconds((int) FaultInjector.FAILOVER_TIME.toSeconds());
+            }
+        }
+        advanceSeconds(random.nextInt(4));
+    }
+
+    /** Ends the faults, lets the groups consume until P5 applies again, and makes a planned move. */
+    private void checkRecovery() {
+        faultProbability = 0;
+        faults.restoreAll();
+        advanceSeconds(11);
+        stopConsumers(activeSite, false);
+        CopyingSite target = mesh.drawSite(activeSite);
+        reportCheckers.forEach(checker -> checker.checkFailover(target, Duration.ofSeconds(20), true));
+        advanceSeconds(3);
+        for (CopyingSite site : mesh.sites) {
+            reportCheckers.forEach(checker -> checker.checkStates(site));
+            List<String> kinds = site.getProblemKinds().stream()
+                    .filter(kind ->
+                            !kind.equals("position_below_log_start") || !results.episodes.contains(Episode.RETENTION))
+                    .toList();
+            results.checkCondition(Oracle.PROBLEMS_END, kinds.isEmpty(), () -> site + " reports " + kinds);
+        }
+    }
+
+    private void moveGroups(CopyingSite target, int overlapSeconds) {
+        startConsumers(target);
+        advanceSeconds(overlapSeconds);
+        stopConsumers(activeSite, random.nextInt(4) == 0);
+        activeSite = target;
+    }
+
+    private void moveRapidly() {
+        for (int moveCount = random.nextInt(2, 6); moveCount > 0; moveCount--) {
+            moveGroups(mesh.drawSite(activeSite), random.nextInt(2));
+            advanceSeconds(random.nextInt(4));
+            if (random.nextInt(8) == 0) {
+                seekBackward();
+            }
+        }
+    }
+
+    private void moveWithFailover(CopyingSite target) {
+        stopConsumers(activeSite, false);
+        reportCheckers.forEach(checker -> checker.checkFailover(target, Duration.ofSeconds(10), false));
+        startConsumers(target);
+        activeSite = target;
+    }
+
+    private void moveOntoClampedPositions(CopyingSite target) {
+        faults.setFeedStalled(target, true);
+        advanceSeconds(random.nextInt(5, 15));
+        moveGroups(target, 0);
+        advanceSeconds(random.nextInt(3));
+        faults.setFeedStalled(target, false);
+        advanceSeconds(random.nextInt(1, 4));
+        if (random.nextBoolean()) {
+            moveWithFailover(mesh.drawSite(target));
+        }
+    }
+
+    private void consumeOnBothSidesOfCut(CopyingSite otherSite) {
+        faults.isolateSite(random.nextBoolean() ? activeSite : otherSite);
+        advanceSeconds(random.nextInt(4));
+        startConsumers(otherSite);
+        advanceSeconds(random.nextInt(2, 10));
+        if (random.nextBoolean()) {
+            faults.restoreAll();
+            advanceSeconds(random.nextInt(10));
+        }
+        keepOneSite(otherSite);
+        advanceSeconds(random.nextInt(10));
+        stopConsumers(activeSite, false);
+        faults.restoreAll();
+        advanceSeconds(random.nextInt(10));
+        startConsumers(activeSite);
+    }
+
+    private void resumeOldConsumers(CopyingSite target) {
+        List<SimulatedConsumer> oldConsumers =
+                groups.stream().map(group -> group.findConsumer(activeSite)).toList();
+        mesh.traceEvent("{}: pause the consumers", activeSite);
+        oldConsumers.forEach(SimulatedConsumer::pause);
+        startConsumers(target);
+        advanceSeconds(random.nextInt(3, 15));
+        oldConsumers.forEach(SimulatedConsumer::resume);
+        advanceSeconds(random.nextInt(1, 6));
+        keepOneSite(target);
+    }
+
+    private void rewindAndMove(CopyingSite target) {
+        if (random.nextBoolean()) {
+            seekBackward();
+        } else {
+            if (random.nextInt(3) > 0) {
+                stopConsumers(activeSite, false);
+                advanceSeconds(random.nextInt(10));
+            }
+            CopyingSite site = mesh.drawSite(null);
+            groups.forEach(group -> group.resetOffsets(site));
+        }
+        if (random.nextBoolean()) {
+            stopConsumers(activeSite, false);
+        }
+        advanceSeconds(random.nextInt(14));
+        moveGroups(target, 0);
+    }
+
+    private void seekBackward() {
+        groups.forEach(group -> group.findConsumer(activeSite).rewindPositions());
+    }
+
+    private void moveFromDarkSite(CopyingSite target) {
+        stopConsumers(activeSite, true);
+        faults.stopSite(activeSite);
+        if (random.nextBoolean()) {
+            changeTopics();
+        }
+        advanceSeconds(random.nextInt(5));
+        moveGroups(target, 0);
+        advanceSeconds(random.nextInt(3, 15));
+        faults.restoreAll();
+    }
+
+    /** Adds a partition or a topic at a random site, to which the producer may move. */
+    private void changeTopics() {
+        if (random.nextInt(3) == 0) {
+            mesh.sites.forEach(site -> site.producedTopics.clear());
+        }
+        CopyingSite site = mesh.drawSite(null);
+        String topic = random.nextInt(4) == 0 ? SimulatedGroup.MATCHING_TOPIC : SimulatedGroup.TOPIC;
+        mesh.traceEvent("{}: add a partition of {}", site, topic);
+        site.addPartition(topic);
+        advanceSeconds(random.nextInt(4, 14));
+    }
+
+    private void deleteCopy(CopyingSite site) {
+        stopConsumers(site, false);
+        advanceSeconds(random.nextInt(3));
+        if (!site.getCopyNames().isEmpty() && !site.cluster.getBrokers().isFailoverInProgress()) {
+            String copyName = mesh.drawElement(site.getCopyNames());
+            mesh.traceEvent("{}: delete {}", site, copyName);
+            site.deleteCopy(copyName);
+            advanceSeconds(random.nextInt(4, 14));
+        }
+        stopConsumers(activeSite, false);
+        startConsumers(site);
+        activeSite = site;
+    }
+
+    /** Lets retention overtake the stopped groups in the copies of {@code target}, and then moves them there. */
+    private void deleteUnreadRecords(CopyingSite target) {
+        stopConsumers(activeSite, false);
+        advanceSeconds(3);
+        target.getLogs().forEach((partition, log) -> {
+            if (!partition.site().equals(target.name)) {
+                log.log.deleteRecordsBefore(log.toOffset(Math.max(0, log.getEndIndex() - random.nextInt(6))));
+                mesh.traceEvent("{}: {} starts at record {}", target, log.partition, log.getStartIndex());
+            }
+        });
+        advanceSeconds(10);
+        moveWithFailover(target);
+    }
+
+    private void compactWhileWorkersAreDown(CopyingSite target) {
+        CopyingSite site = activeSite;
+        faults.applyChange("kill all workers", site, site::killWorkers);
+        if (random.nextBoolean()) {
+            seekBackward();
+        }
+        mesh.advanceSeconds(random.nextInt(1, 8));
+        moveGroups(target, 0);
+        mesh.traceEvent("{}: compact the committed offsets", site);
+        for (SimulatedGroup group : groups) {
+            site.coordinator.compactLog(group.name);
+            group.checker.recordLostHistory(site);
+        }
+        faults.applyChange("restore workers", site, site::restoreWorkers);
+    }
+
+    /** Stops the consumers at either the active site or {@code otherSite}. */
+    private void keepOneSite(CopyingSite otherSite) {
+        if (random.nextBoolean()) {
+            moveGroups(otherSite, 0);
+        } else {
+            stopConsumers(otherSite, false);
+        }
+    }
+
+    private void startConsumers(CopyingSite site) {
+        groups.forEach(group -> group.startConsumer(site));
+    }
+
+    private void stopConsumers(CopyingSite site, boolean crash) {
+        groups.forEach(group -> group.stopConsumer(site, crash));
+    }
+
+    /** Advances by about {@code seconds}, in steps of random length, each of which may begin with a fault. */
+    private void advanceSeconds(int seconds) {
+        for (int step = 0; step < seconds; step++) {
+            if (random.nextDouble() < faultProbability) {
+                faults.injectRandomFault();
+            }
+            mesh.simulation.advanceTime(Duration.ofMillis(random.nextInt(700, 1_400)));
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.proto.GroupSummary;
+import io.sitemirror.worker.status.CheckpointStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+
+/** Compares what workers and commands report about one group with what a consumer then receives. */
+record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector faults, OracleResults results) {
+    /** A source answers polls while it converts the commits that it has just read. */
+    private static final long AGE_TOLERANCE_MS = 1_000;
+
+    /** An inactive group's offsets reflect each commit that is older than the age, unless a problem names the group. */
+    void checkAges() {
+        long nowNanos = mesh.simulation.getNanoTime();
+        for (CopyingSite target : mesh.sites) {
+            if (nowNanos - faults.getLastWorkerChangeNanos(target) < FaultInjector.REASSIGNMENT_NANOS
+                    || nowNanos - group.checker.getLastActiveNanos(target) < GroupChecker.MAX_AGE_NANOS
+                    || !group.isCoordinatorAvailable(target)
+                    || !target.coordinator.isStable(group.name)
+                    || !target.getProblemKinds(group.name).isEmpty()) {
+                continue;
+            }
+            target.workers.stream()
+                    .filter(AbstractSite.Worker::isAlive)
+                    .flatMap(worker -> worker.mirror.getStatus().stream())
+                    .collect(Collectors.toMap(CheckpointStatus::source, CheckpointStatus::ageMs, Math::max))
+                    .forEach((source, ageMs) -> checkAge(source, target, ageMs));
+        }
+    }
+
+    /** Checks the output of {@code positions} at {@code site}, for a group that has stopped everywhere. */
+    void checkStates(CopyingSite site) {
+        List<GroupSummary.Position> reports = new SimulatedCommands(mesh)
+                .describeGroup(site, group.name)
+                .map(GroupSummary::getPositionsList)
+                .orElse(List.of());
+        site.getLogs().forEach((partition, log) -> {
+            long offset = group.fetchOffset(site, partition);
+            GroupSummary.Position report = reports.stream()
+                    .filter(each -> log.partition.equals(new TopicPartition(each.getTopic(), each.getPartition())))
+                    .findFirst()
+                    .orElse(null);
+            results.checkCondition(
+                    Oracle.REPORTED_STATE,
+                    report == null ? offset < 0 : isAccurate(report, site, partition),
+                    () -> group.checker.describePosition(site, partition, log.toIndex(offset)) + ", offset " + offset
+                            + ", reported as " + String.valueOf(report).replace('\n', ' '));
+        });
+    }
+
+    /** Runs {@code failover} for a group that has no consumer at {@code target}, and checks its exit code. */
+    void checkFailover(CopyingSite target, Duration timeout, boolean faultsEnded) {
+        boolean succeeded = new SimulatedCommands(mesh).runFailover(target, group.name, timeout);
+        mesh.traceEvent("{}: failover of {} exits with {}", target, group.name, succeeded ? 0 : 1);
+        // A consumer waits for an open translation, if that completes.
+        for (int step = 0; step < 20 && !target.coordinator.isStable(group.name); step++) {
+            mesh.simulation.advanceTime(Duration.ofMillis(10));
+        }
+        List<OriginPartition> partitions = mesh.sites.stream()
+                .flatMap(site -> site.getLogs().keySet().stream())
+                .distinct()
+                .filter(group::readsPartition)
+                .toList();
+        if (succeeded && target.coordinator.isStable(group.name)) {
+            partitions.forEach(partition -> checkPlannedStart(target, partition));
+        }
+        if (faultsEnded && partitions.stream().allMatch(partition -> isAtLastCommit(target, partition))) {
+            results.checkCondition(
+                    Oracle.FAILOVER_COMPLETES,
+                    succeeded,
+                    () -> "failover of " + group.name + " (" + group.client.protocol() + ") to " + target
+                            + " exits with 1");
+        }
+    }
+
+    private void checkAge(String source, CopyingSite target, long ageMs) {
+
+        long translatedNanos = mesh.simulation.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs + AGE_TOLERANCE_MS);
+        target.getLogs()
+                .forEach((partition, log) -> group.checker.checkLowerBound(
+                        Oracle.REPORTED_AGE,
+                        target,
+                        partition,
+                        Math.min(
+                                group.checker.getHistory(partition).getLowerBound(source, translatedNanos),
+                                group.checker.getDueEndIndex(log))));
+    }
+
+    private boolean isAccurate(GroupSummary.Position report, CopyingSite site, OriginPartition partition) {
+        NumberedLog log = site.findLog(partition);
+        long offset = group.fetchOffset(site, partition);
+        int position = log.toIndex(offset);
+        int checkpoint = mesh.getSite(partition.site()).findLog(partition).toIndex(report.getOriginOffset());
+        return switch (report.getState()) {
+            case "EXACT", "LOCAL" -> report.getCommittedOffset() == offset && position == checkpoint;
+            case "CLAMPED" -> report.getMissingRecordCount() >= checkpoint - position;
+            case "RAISED" -> position == log.getStartIndex() && position >= checkpoint;
+            default -> report.getCommittedOffset() == offset;
+        };
+    }
+
+    private void checkPlannedStart(CopyingSite target, OriginPartition partition) {
+        PartitionHistory history = group.checker.getHistory(partition);
+        mesh.sites.forEach(source -> history.markCommitsDue(source.name, target.name, mesh.simulation.getNanoTime()));
+        int minPosition = history.getLowerBound(target.name);
+        int maxPosition = Math.min(history.getProcessedEnd(), history.getUpperBound(target.name));
+        int position = findStartPosition(target, partition);
+        results.checkCondition(
+                Oracle.FAILOVER_SUCCESS,
+                position >= minPosition && position <= maxPosition,
+                () -> group.checker.describePosition(target, partition, position) + ", expected " + minPosition + " to "
+                        + maxPosition);
+    }
+
+    private boolean isAtLastCommit(CopyingSite site, OriginPartition partition) {
+        int maxCommit = group.checker.getHistory(partition).getMaxCommit();
+        return maxCommit > 0
+                && findStartPosition(site, partition) == maxCommit
+                && site.findLog(partition).getStartIndex() < maxCommit;
+    }
+
+    /** Returns the first record that a consumer with {@code auto.offset.reset=latest} would receive. */
+    private int findStartPosition(CopyingSite site, OriginPartition partition) {
+        NumberedLog log = site.findLog(partition);
+        if (log == null) {
+            return 0;
+        }
+        long offset = group.fetchOffset(site, partition);
+        return offset < log.log.getStartOffset() ? log.getEndIndex() : log.toIndex(offset);
+    }
+}

@@ -1,0 +1,124 @@
+package io.sitemirror.worker.position;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.link.Connection;
+import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.position.query.FailoverAssessment;
+import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.wire.MessageCompression;
+import io.sitemirror.worker.proto.GroupSummary;
+import io.sitemirror.worker.proto.PositionsRequest;
+import io.sitemirror.worker.proto.PositionsResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Runs the logic of the {@code positions} and {@code failover} commands in virtual time, which each call advances. */
+record SimulatedCommands(CopyingMesh mesh) {
+    /** Returns the summary of {@code group} at {@code site}, with its positions. */
+    Optional<GroupSummary> describeGroup(CopyingSite site, String group) {
+        return sendRequest(site, PositionsRequest.newBuilder().setGroup(group).build()).getGroupsList().stream()
+                .findFirst();
+    }
+
+    /** Returns whether the command exits with 0. */
+    boolean runFailover(CopyingSite target, String group, Duration timeout) {
+        long startMs = mesh.simulation.getCurrentTimeMillis();
+        List<String> resolve = List.of();
+        Set<String> answered = new HashSet<>();
+        while (mesh.simulation.getCurrentTimeMillis() - startMs < timeout.toMillis()) {
+            long queryMs = mesh.simulation.getCurrentTimeMillis();
+            PositionsResponse response = sendRequest(
+                    target,
+                    PositionsRequest.newBuilder()
+                            .setGroupPattern(group)
+                            .addAllResolveGroups(resolve)
+                            .build());
+            if (response.getCompleteSitesList().contains(target.name)) {
+                answered.addAll(response.getCompleteSitesList());
+                FailoverReport report = new FailoverAssessment(
+                                response,
+                                target.name,
+                                null,
+                                mesh.simulation.getCurrentTimeMillis() - queryMs,
+                                queryMs - startMs,
+                                answered)
+                        .createReport();
+                mesh.traceEvent("{}: failover reports {}", target, report);
+                if (!report.hasPendingGroups()) {
+                    return !report.groups().isEmpty()
+                            && report.groups().stream()
+                                    .allMatch(g -> g.state() == FailoverReport.State.READY
+                                            && g.missedTopics().isEmpty());
+                }
+                resolve = report.groups().stream()
+                        .filter(g -> g.state() == FailoverReport.State.CONFLICT
+                                && (g.activeSites().isEmpty() || g.activeSites().contains(target.name)))
+                        .map(g -> g.group())
+                        .toList();
+            }
+            mesh.simulation.advanceTime(Duration.ofMillis(500));
+        }
+        return false;
+    }
+
+    private PositionsResponse sendRequest(CopyingSite local, PositionsRequest request) {
+        Transport transport = mesh.network.addWorker(local.name, new HostPort("command", 1));
+        Map<CopyingSite, PositionsResponse.Builder> responses = new LinkedHashMap<>();
+        Set<Connection> pending = new LinkedHashSet<>();
+        for (CopyingSite site : request.hasGroup() ? List.of(local) : mesh.sites) {
+            responses.put(site, PositionsResponse.newBuilder());
+            for (AbstractSite.Worker worker : site.workers) {
+                Connection[] connection = new Connection[1];
+                connection[0] = transport.connect(
+                        site.name,
+                        worker.membership.getSelf().address(),
+                        Service.POSITIONS,
+                        mesh.simulation,
+                        new ConnectionHandler() {
+                            @Override
+                            public void onMessage(ByteBuf message) throws IOException {
+                                responses
+                                        .get(site)
+                                        .mergeFrom(MessageCompression.decompress(ByteBufUtil.getBytes(message)));
+                                pending.remove(connection[0]);
+                                connection[0].close();
+                            }
+
+                            @Override
+                            public void onClose(Throwable cause) {
+                                pending.remove(connection[0]);
+                            }
+                        });
+                pending.add(connection[0]);
+                connection[0].send(request.toBuilder().setForwarded(true).build());
+            }
+        }
+        for (int step = 0; step < 400 && !pending.isEmpty(); step++) {
+            mesh.simulation.advanceTime(Duration.ofMillis(10));
+        }
+        pending.forEach(Connection::close);
+        PositionsResponse.Builder merged = PositionsResponse.newBuilder();
+        responses.forEach((site, response) -> {
+            merged.addSites(site.name).addAllGroups(response.getGroupsList());
+            SiteAssignment assignment = site.createAssignment();
+            if (assignment != null
+                    && Set.copyOf(response.getShardsList()).size()
+                            == assignment.positionOwners().size()) {
+                merged.addCompleteSites(site.name);
+            }
+        });
+        return merged.build();
+    }
+}

@@ -1,0 +1,108 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.feed.FeedListener;
+import io.sitemirror.worker.feed.FeedSubscription;
+import io.sitemirror.worker.feed.OriginFeed;
+import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.feed.TestRecords;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+
+/** Delivers the records of the other sites' logs to one worker's sink while the sites are connected. */
+record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) implements OriginFeed {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
+    private static final int MAX_BLOCK_BATCH_COUNT = 6;
+
+    @Override
+    public FeedSubscription resume(OriginPartition partition, OriginPosition position, FeedListener listener) {
+        return new PollingSubscription(partition, position, listener, true);
+    }
+
+    @Override
+    public FeedSubscription start(OriginPartition partition, Uuid topicId, StartPosition start, FeedListener listener) {
+        return new PollingSubscription(
+                partition, new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0), listener, false);
+    }
+
+    private final class PollingSubscription implements FeedSubscription {
+        private final Cancellable timer = process.scheduleRepeatedly(POLL_INTERVAL, this::deliverBlock);
+        private final OriginPartition partition;
+        private final FeedListener listener;
+        private OriginPosition position;
+        private long caughtUpNanos = process.getNanoTime();
+        private boolean started;
+
+        PollingSubscription(
+                OriginPartition partition, OriginPosition position, FeedListener listener, boolean started) {
+            this.partition = partition;
+            this.position = position;
+            this.listener = listener;
+            this.started = started;
+        }
+
+        @Override
+        public void releaseCredit(int size) {}
+
+        @Override
+        public long getCaughtUpNanos() {
+            return caughtUpNanos;
+        }
+
+        @Override
+        public void cancel() {
+            timer.cancel();
+        }
+
+        private void deliverBlock() {
+            CopyingSite origin = mesh.getSite(partition.site());
+            if (target.feedStalled
+                    || !origin.hasLiveWorker()
+                    || !mesh.isConnected(origin, target)
+                    || origin.cluster.getBrokers().isReadStalled(partition.toLocalPartition(origin.name))) {
+                return;
+            }
+            if (!started) {
+                started = true;
+                listener.onStart(position);
+                return;
+            }
+            SimulatedLog log = origin.findLog(partition).log;
+            List<OriginRecord> records = new ArrayList<>();
+            List<LogBatch> batches = log.getBatches(position.offset(), MAX_BLOCK_BATCH_COUNT);
+            int size = 0;
+            for (LogBatch batch : batches) {
+                for (LogRecord record : batch.readRecords()) {
+                    if (!NumberedLog.isAborted(record)) {
+                        records.add(new OriginRecord(
+                                record.offset(),
+                                batch.leaderEpoch(),
+                                record.timestamp(),
+                                record.key(),
+                                record.value(),
+                                record.headers()));
+                        size += TestRecords.getEncodedSize(record.key(), record.value(), record.headers());
+                    }
+                }
+                position = new OriginPosition(position.topicId(), batch.leaderEpoch(), batch.lastOffset() + 1);
+            }
+            if (position.offset() == log.getEndOffset()) {
+                caughtUpNanos = process.getNanoTime();
+            }
+            if (!batches.isEmpty()) {
+                listener.onBlock(
+                        new RecordBlock(TestRecords.packRecords(records), "none", position, log.getEndOffset(), size));
+            }
+        }
+    }
+}
