@@ -52,14 +52,18 @@ public class SimulatedOffsetSyncs implements SyncTopic, LeaderEpochs {
     }
 
     @Override
-    public void ensureExists(Consumer<Uuid> onReady) {
-        SimulatedLog log = cluster.getLog(new TopicPartition(NAME, 0));
-        onReady.accept(log == null ? cluster.createTopic(NAME, PARTITION_COUNT) : log.getTopicId());
+    public void findTopic(String name, boolean create, Consumer<Uuid> onResult) {
+        TopicPartition firstPartition = new TopicPartition(name, 0);
+        if (create && cluster.getLog(firstPartition) == null) {
+            cluster.createTopic(name, name.equals(LEGACY_NAME) ? LEGACY_PARTITION_COUNT : PARTITION_COUNT);
+        }
+        SimulatedLog log = cluster.getLog(firstPartition);
+        onResult.accept(log == null ? null : log.getTopicId());
     }
 
     @Override
-    public void append(int index, byte[] key, byte[] value, Consumer<Exception> onCompletion) {
-        TopicPartition partition = new TopicPartition(NAME, index);
+    public void append(TopicPartition partition, byte[] key, byte[] value, Consumer<Exception> onCompletion) {
+
         LogRecord record =
                 new LogRecord(0, 0, ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value), new Header[0]);
         cluster.sendWrite(
