@@ -6,6 +6,8 @@ import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.testing.UsesTestbed;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -71,6 +73,39 @@ class RecordContentIT extends ThreeSiteTestBase {
         assertThat(harbor.readRecords("north.oversize", 0, 3))
                 .extracting(ConsumerRecord::serializedValueSize)
                 .containsExactly(5, value.length(), 1);
+    }
+
+    @Test
+    void copiesABatchThatGrowsAboveTheLimitWhenItIsCompressedAgain() throws Exception {
+        // This takes 95 KB at gzip's default level, and more than 120 KB at level 1.
+        String value =
+                new Random(1).ints(600_000, 0, 2).mapToObj(Integer::toString).collect(Collectors.joining());
+        north.createTopic("growing", 1, Map.of("max.message.bytes", "100000"));
+        try (KafkaProducer<String, String> producer =
+                north.createProducer(Map.of(ProducerConfig.COMPRESSION_TYPE_CONFIG, "gzip"))) {
+            producer.send(new ProducerRecord<>("growing", value)).get();
+        }
+
+        east.assertValues("north.growing", 0, value);
+    }
+
+    @Test
+    void copiesRecordsThatTheOriginsCurrentConfigsWouldReject() throws Exception {
+        // A name collision delays the copy until the configs have changed.
+        east.createTopic("north.restricted", 1, Map.of());
+        east.sendValues("north.restricted", 0, "local");
+        String largeValue = "v".repeat(2_000_000);
+        north.createTopic("restricted", 1, Map.of("max.message.bytes", "3000000"));
+        north.sendRecord(new ProducerRecord<>("restricted", "keyless"));
+        north.sendRecord(new ProducerRecord<>("restricted", "key", largeValue));
+        north.setConfig("restricted", "max.message.bytes", "1000");
+        north.setConfig("restricted", "cleanup.policy", "compact");
+        north.setConfig("restricted", "min.compaction.lag.ms", "1234");
+        harbor.waitForConfig("north.restricted", "min.compaction.lag.ms", "1234");
+
+        east.deleteTopic("north.restricted");
+
+        SiteClient.waitUntil(() -> east.assertValues("north.restricted", 0, "keyless", largeValue));
     }
 
     @Test

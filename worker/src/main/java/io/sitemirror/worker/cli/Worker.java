@@ -53,6 +53,16 @@ final class Worker {
     /** After leaving its group, a worker keeps serving for this long while other sites move to its successors. */
     private static final Duration HANDOVER_INTERVAL = Duration.ofSeconds(1);
 
+    private record SharedServices(
+            ObservableValue<MirrorConfig> config,
+            KafkaClients clients,
+            Admin admin,
+            NettyTransport transport,
+            GroupMembership membership,
+            ObservableValue<TopicCatalog> catalog,
+            InternalTopics internalTopics) {}
+
+    private final ProblemRegistry problems = new ProblemRegistry();
     private final Deque<AutoCloseable> components = new ConcurrentLinkedDeque<>();
     private final long startNanos = System.nanoTime();
 
@@ -66,7 +76,6 @@ final class Worker {
             throws IOException, InterruptedException {
         String site = localSite.name();
         ObservableValue<MirrorConfig> config = new ObservableValue<>(localSite.config());
-        ProblemRegistry problems = new ProblemRegistry();
         WorkerInfo self = WorkerInfo.create(addresses.advertised(), new SecureRandom().nextLong());
 
         Future<NettyTransport> transportStart = startTransport(site, config, addresses, problems);
@@ -102,7 +111,15 @@ final class Worker {
         StripedTransport dataTransport = new StripedTransport(transport);
         register(SourceService.start(site, config, clients, dataTransport, catalog, problems));
         Sink sink = register(Sink.start(
-                site, config, clients, dataTransport, membership, catalog, offsetSyncs::createRecorder, problems));
+                site,
+                config,
+                clients,
+                dataTransport,
+                membership,
+                catalog,
+                catalogStore,
+                offsetSyncs::createRecorder,
+                problems));
         CheckpointService checkpoints = register(CheckpointService.start(
                 site,
                 config,
@@ -115,6 +132,33 @@ final class Worker {
                 internalTopics,
                 offsetSyncs::createTranslator));
 
+        startOperations(
+                localSite,
+                addresses,
+                http,
+                warmUp,
+                sink,
+                checkpoints,
+                new SharedServices(config, clients, admin, transport, membership, catalog, internalTopics));
+
+        components.push(() -> handOverShards(membership));
+        LOG.info("Worker of site {} started: {}", site, addresses);
+        return catalogStore.getFatalError();
+    }
+
+    /** Starts what operators use: status, configuration reloads and verification. */
+    private void startOperations(
+            LocalSite localSite,
+            WorkerAddresses addresses,
+            HttpEndpoints http,
+            WarmUp warmUp,
+            Sink sink,
+            CheckpointService checkpoints,
+            SharedServices shared) {
+        String site = localSite.name();
+        ObservableValue<MirrorConfig> config = shared.config();
+        NettyTransport transport = shared.transport();
+        GroupMembership membership = shared.membership();
         ScheduledExecutorService operations = DaemonThreads.createScheduledExecutor("operations");
         Supplier<WorkerSample> sampler = () -> new WorkerSample(
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
@@ -136,20 +180,16 @@ final class Worker {
         register(CompatibilityTopics.start(new CompatibilityTopics.Context(
                 site,
                 config,
-                clients,
-                admin,
+                shared.clients(),
+                shared.admin(),
                 membership,
-                catalog,
-                internalTopics,
+                shared.catalog(),
+                shared.internalTopics(),
                 status::collectSiteStatus,
                 problems)));
-        register(new DigestService(site, config, clients, transport, membership, catalog))
+        register(new DigestService(site, config, shared.clients(), transport, membership, shared.catalog()))
                 .serve(operations);
         http.serve(status, groupId -> PositionsCommand.createTable(positions.getPositions(groupId)));
-
-        components.push(() -> handOverShards(membership));
-        LOG.info("Worker of site {} started: {}", site, addresses);
-        return catalogStore.getFatalError();
     }
 
     /** Hands the shards over and stops all components. */

@@ -76,6 +76,10 @@ public final class PackedRecords extends AbstractList<OriginRecord> implements R
         return rows[index * COLUMN_COUNT + TIMESTAMP];
     }
 
+    public boolean hasKey(int index) {
+        return rows[index * COLUMN_COUNT + KEY] != NULL_SPAN;
+    }
+
     public int getHeaderCount(int index) {
         return getSize(rows[index * COLUMN_COUNT + HEADERS]) / 2;
     }

@@ -23,6 +23,7 @@ import io.sitemirror.worker.sink.status.PartitionProblems.DeletedTail;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
@@ -63,6 +64,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             PartitionRecorder recorder,
             @Nullable RecordFingerprint fencedLastRecord) {}
 
+    private record BatchSummary(int recordCount, int size, boolean hasKeylessRecord) {}
+
     private final SinkContext context;
     private final AppendScheduler appendScheduler;
     private final FlowCounters counters;
@@ -78,8 +81,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private @Nullable DeletedTail deletedTail;
     private Cancellable operation = () -> {};
     private int batchSizeLimit = MAX_BATCH_SIZE;
-    /** The size of the last batch if it had several records, otherwise 0. */
-    private int splittableSize;
+    private BatchSummary lastBatch = new BatchSummary(0, 0, false);
 
     private long backoffMs;
     private long failureNanos;
@@ -288,9 +290,14 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     @Override
     public void onFailure(KafkaException error) {
-        if (splittableSize > 0
-                && (error instanceof RecordTooLargeException || error instanceof RecordBatchTooLargeException)) {
-            batchSizeLimit = splittableSize / 2;
+        boolean tooLarge = error instanceof RecordTooLargeException || error instanceof RecordBatchTooLargeException;
+        if (tooLarge && lastBatch.recordCount() == 1) {
+            context.requirements().requireBatchSize(partition.topic(), lastBatch.size());
+        } else if (error instanceof InvalidRecordException && lastBatch.hasKeylessRecord()) {
+            context.requirements().requireKeylessRecords(partition.topic());
+        }
+        if (tooLarge && lastBatch.recordCount() > 1) {
+            batchSizeLimit = lastBatch.size() / 2;
             continueCopying();
         } else {
             problems.setError(error);
@@ -413,9 +420,10 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             return;
         }
         state = State.BUSY;
-        RecordSelection records =
-                queue.selectRecords(Math.min(batchSizeLimit, settings.topic().maxMessageBytes()));
-        splittableSize = records.getRecordCount() > 1 ? records.getSize() : 0;
+        RecordSelection records = queue.selectRecords(
+                Math.min(batchSizeLimit, settings.topic().maxMessageBytes()),
+                settings.topic().origin().isCompacted());
+        lastBatch = new BatchSummary(records.getRecordCount(), records.getSize(), records.hasKeylessRecord());
         log.appendRecords(records);
     }
 

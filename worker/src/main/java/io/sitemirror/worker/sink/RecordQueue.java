@@ -249,8 +249,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     }
 
     /** Selects the leading records, which stay queued until {@link #acknowledgeRecords}. */
-    RecordSelection selectRecords(int maxSize) {
-        RecordSelection selection = new RecordSelection(maxSize);
+    RecordSelection selectRecords(int maxSize, boolean compacted) {
+        RecordSelection selection = new RecordSelection(maxSize, compacted);
         int firstIndex = headRecordIndex;
         for (Entry entry : entries) {
             if (!(entry instanceof Records records && selection.addRecords(records.block(), firstIndex))) {

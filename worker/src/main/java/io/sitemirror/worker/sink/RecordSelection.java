@@ -29,14 +29,18 @@ final class RecordSelection implements PendingRecords {
     private final List<Range> ranges = new ArrayList<>(1);
 
     private final int maxSize;
+    private final boolean compacted;
     private Uuid topicId = Uuid.ZERO_UUID;
     private String codec = NO_CODEC;
     private int size = ProduceBatch.HEADER_SIZE;
     private int recordCount;
+    private boolean hasKeylessRecord;
+    private boolean hasNegativeTimestamp;
     private long maxTimestamp = -1;
 
     /** Creates a selection of up to {@code maxSize} bytes before compression, or of one larger record. */
-    RecordSelection(int maxSize) {
+    RecordSelection(int maxSize, boolean compacted) {
+        this.compacted = compacted;
         this.maxSize = maxSize;
     }
 
@@ -48,10 +52,13 @@ final class RecordSelection implements PendingRecords {
         for (; index < records.size(); index++) {
             int recordSize = ProduceBatch.getMaxRecordSize(records.getDataSize(index), records.getHeaderCount(index))
                     + ORIGIN_HEADER_SIZE;
-            if (recordSize > maxSize - size && recordCount > 0) {
+            hasNegativeTimestamp |= records.getTimestamp(index) < -1;
+            // Kafka's log cleaner fails if it has to rebuild a batch with a negative timestamp.
+            if (recordCount > 0 && (recordSize > maxSize - size || (compacted && hasNegativeTimestamp))) {
                 break;
             }
             recordCount++;
+            hasKeylessRecord |= !records.hasKey(index);
             size += recordSize;
             maxTimestamp = Math.max(maxTimestamp, records.getTimestamp(index));
         }
@@ -61,6 +68,10 @@ final class RecordSelection implements PendingRecords {
         }
         ranges.add(new Range(records, firstIndex, index));
         return index == records.size();
+    }
+
+    boolean hasKeylessRecord() {
+        return hasKeylessRecord;
     }
 
     /** Returns an upper bound of the batch's size before compression. */

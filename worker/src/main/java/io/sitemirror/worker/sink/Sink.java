@@ -17,6 +17,7 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.CopyRequirements;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class Sink implements AutoCloseable {
             Transport transport,
             Membership membership,
             ObservableValue<TopicCatalog> catalog,
+            CopyRequirements requirements,
             BiFunction<Scheduler, LogReader, SyncRecorder> createRecorder,
             ProblemRegistry problems) {
         KafkaEventLoop eventLoop = clients.startEventLoop("sink");
@@ -58,6 +60,7 @@ public final class Sink implements AutoCloseable {
                     reader,
                     feed,
                     createRecorder.apply(eventLoop, reader),
+                    requirements,
                     membership,
                     problems);
             sink.feed = feed;

@@ -9,6 +9,7 @@ import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.sink.fence.FenceContext;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.CopyRequirements;
 
 /** The I/O of a sink. The Kafka clients, {@code feed} and {@code syncs} call back on {@code scheduler}. */
 record SinkContext(
@@ -18,6 +19,7 @@ record SinkContext(
         LogReader reader,
         OriginFeed feed,
         SyncRecorder syncs,
+        CopyRequirements requirements,
         Membership membership,
         ProblemRegistry problems) {
     FenceContext createFenceContext() {

@@ -7,6 +7,7 @@ import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.testing.IgnoredCopyRequirements;
 import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.topic.TopicCatalog;
 
@@ -32,6 +33,7 @@ public final class SimulatedSink {
                 cluster.createLogReader(process),
                 feed,
                 syncs,
+                new IgnoredCopyRequirements(),
                 membership,
                 problems);
         var unused = new SinkTask(site, context, config, catalog);

@@ -11,6 +11,7 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.testing.IgnoredCopyRequirements;
 import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -84,6 +85,7 @@ final class SinkFixture {
                 readerDecorator.apply(reader),
                 feedFactory.apply(process),
                 syncs.createRecorder(reader),
+                new IgnoredCopyRequirements(),
                 membership,
                 problems);
         return new Worker(

@@ -20,6 +20,7 @@ import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.IgnoredCopyRequirements;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.TestTopics;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -263,6 +264,7 @@ class SinkIT {
                                     reader,
                                     origin.createFeed(eventLoop),
                                     syncs.createRecorder(reader),
+                                    new IgnoredCopyRequirements(),
                                     membership,
                                     problems);
                             return new SinkTask(

@@ -47,6 +47,7 @@ class SinkSimulationTest {
                 context.reader(),
                 context.feed(),
                 context.syncs(),
+                context.requirements(),
                 context.membership(),
                 context.problems());
 
