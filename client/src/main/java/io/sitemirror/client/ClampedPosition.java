@@ -17,7 +17,7 @@ import org.apache.kafka.common.Uuid;
  * @param committedOffset the group's committed offset in the local partition, as last seen or written by a worker
  */
 public record ClampedPosition(OriginPosition unclamped, long committedOffset) {
-    /** The compacted topic, which is partitioned like {@code __consumer_offsets} and written in transactions. */
+    /** The compacted topic, which is partitioned like {@code __consumer_offsets}. */
     public static final String TOPIC = "__sitemirror.clamped-positions";
 
     private static final byte VERSION = 1;

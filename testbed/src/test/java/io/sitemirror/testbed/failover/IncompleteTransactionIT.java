@@ -68,7 +68,7 @@ class IncompleteTransactionIT extends NorthTopicFixture {
                 "bootstrap.servers",
                 testbed.getBootstrapServers(HARBOR),
                 "transactional.id",
-                shard.getTransactionalId());
+                shard.getTransactionalId(0));
         String initialLimit = fetchMessageLimit(admin);
         try (Producer<String, String> producer =
                 new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
@@ -83,15 +83,15 @@ class IncompleteTransactionIT extends NorthTopicFixture {
             Path brokerLogFile = testbed.getBrokerDataDirectory(HARBOR, 0).resolveSibling("output.log");
             waitUntil(() -> assertThat(brokerLogFile)
                     .content()
-                    .contains("while sending txn marker for " + shard.getTransactionalId()));
+                    .contains("while sending txn marker for " + shard.getTransactionalId(0)));
         } finally {
             setMessageLimit(admin, initialLimit);
         }
     }
 
     private static TransactionState fetchState(Admin admin, ShardId shard) throws Exception {
-        return admin.describeTransactions(List.of(shard.getTransactionalId()))
-                .description(shard.getTransactionalId())
+        return admin.describeTransactions(List.of(shard.getTransactionalId(0)))
+                .description(shard.getTransactionalId(0))
                 .get()
                 .state();
     }

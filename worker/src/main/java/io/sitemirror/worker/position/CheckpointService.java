@@ -14,6 +14,7 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -114,6 +115,12 @@ public final class CheckpointService implements AutoCloseable {
         return current == null ? List.of() : current.getStatus();
     }
 
+    /** Returns whether the worker awaits its first assignment, or a new shard its first import. Thread-safe. */
+    public boolean isImportPending() {
+        PositionMirror current = mirror;
+        return current == null || current.isImportPending();
+    }
+
     @Override
     public void close() {
         eventLoop.execute(() -> {
@@ -142,7 +149,7 @@ public final class CheckpointService implements AutoCloseable {
 
     /** Creates the topics, and again whenever they are deleted. The shards then rebuild their state. */
     private void ensureTopics(PositionMirror startedMirror, int shardCount) {
-        CompletableFuture.allOf(
+        FaultHandler.guardStage(CompletableFuture.allOf(
                         internalTopics.ensureTopic(ShardId.STATE_TOPIC, shardCount, STATE_TOPIC_CONFIGS),
                         internalTopics.ensureTopic(ClampedPosition.TOPIC, shardCount, CLAMPED_TOPIC_CONFIGS))
                 .thenRunAsync(
@@ -150,12 +157,12 @@ public final class CheckpointService implements AutoCloseable {
                             startedMirror.enableShards();
                             eventLoop.schedule(TOPIC_CHECK_INTERVAL, () -> ensureTopics(startedMirror, shardCount));
                         },
-                        eventLoop);
+                        eventLoop));
     }
 
     /** After a failure the last refresh interval applies; a translation that expires regardless is committed again. */
     private void queryOffsetRetention(PositionMirror startedMirror) {
-        admin.describeCluster()
+        FaultHandler.guardStage(admin.describeCluster()
                 .nodes()
                 .toCompletionStage()
                 .thenApply(nodes -> new ConfigResource(
@@ -169,6 +176,6 @@ public final class CheckpointService implements AutoCloseable {
                                 startedMirror.setOffsetRetention(Duration.ofMinutes(Long.parseLong(retention.value())));
                             }
                         }),
-                        eventLoop);
+                        eventLoop));
     }
 }

@@ -150,6 +150,11 @@ final class PositionMirror {
         return status;
     }
 
+    /** Thread-safe. */
+    boolean isImportPending() {
+        return supervisor.isImportPending();
+    }
+
     List<PositionShard> getRunningShards() {
         return supervisor.getShards().stream().filter(PositionShard::isRunning).toList();
     }

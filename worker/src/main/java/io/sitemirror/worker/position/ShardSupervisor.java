@@ -1,14 +1,17 @@
 package io.sitemirror.worker.position;
 
 import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.position.commit.TransactionScheduler;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
-import io.sitemirror.worker.position.session.TransactionalIdPair;
+import io.sitemirror.worker.position.session.ShardSession;
+import io.sitemirror.worker.position.session.WriteDelay;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.WaitingPositions;
-import io.sitemirror.worker.topic.TopicNames;
+import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,12 +27,13 @@ import org.slf4j.LoggerFactory;
 /** Runs a {@link PositionShard} for each shard that is assigned to this worker, and replaces those that fail. */
 final class ShardSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ShardSupervisor.class);
-    private static final String PROBLEM_KIND = "position_shard_unavailable";
-    private static final long INITIAL_BACKOFF_MS = 100;
-    private static final int MAX_BACKOFF_EXPONENT = 4;
+    private static final Duration MAX_BACKOFF = Duration.ofMillis(1_600);
 
-    /** One broker failover and the broker's return cause several failures in a row. */
-    private static final int FAILURES_PER_BACKOFF_STEP = 3;
+    /** A broker's failover takes up to 10 s with Kafka's defaults. */
+    private static final long PROBLEM_DELAY_NANOS = Duration.ofSeconds(12).toNanos();
+
+    /** A site that a running shard has not imported by then may be unreachable. */
+    private static final long FIRST_IMPORT_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final int FAILURE_COUNT_FOR_PROBLEM = 4;
     private static final long STABLE_RUN_NANOS = Duration.ofSeconds(5).toNanos();
@@ -41,21 +45,27 @@ final class ShardSupervisor {
     private final WaitingPositions waitingPositions = new WaitingPositions();
     private final ShardContext context;
     private final Membership membership;
-    private final Runnable onLoaded;
+    private final Runnable requestTick;
     private final Consumer<Checkpoint> onTranslated;
+    private final TransactionScheduler transactionScheduler;
     private MirrorScope scope;
+    private long sessionCount;
+    private boolean assigned;
+    private boolean legacyWorkersPresent = true;
+    private volatile boolean importPending = true;
 
     ShardSupervisor(
             ShardContext context,
             Membership membership,
             MirrorScope scope,
-            Runnable onLoaded,
+            Runnable requestTick,
             Consumer<Checkpoint> onTranslated) {
         this.context = context;
         this.membership = membership;
         this.scope = scope;
-        this.onLoaded = onLoaded;
+        this.requestTick = requestTick;
         this.onTranslated = onTranslated;
+        transactionScheduler = new TransactionScheduler(context.scheduler());
     }
 
     void setScope(MirrorScope newScope) {
@@ -66,16 +76,17 @@ final class ShardSupervisor {
     }
 
     void setOwners(List<WorkerInfo> owners) {
-        List<ShardId> assigned = findAssignedShards(owners);
+        assigned = true;
+        updateLegacyWorkers();
+        List<ShardId> assignedShards = findAssignedShards(owners);
         for (Task task : List.copyOf(tasks.values())) {
-            if (!assigned.contains(task.id)) {
+            if (!assignedShards.contains(task.id)) {
                 tasks.remove(task.id);
                 task.shard.close();
-                task.clearProblem();
-                task.transactionalIds.close();
+                task.problem.clearProblem();
             }
         }
-        assigned.forEach(id -> tasks.computeIfAbsent(id, Task::new));
+        assignedShards.forEach(id -> tasks.computeIfAbsent(id, Task::new));
     }
 
     /** Returns the assigned shards, including those that are loading or have failed. */
@@ -93,7 +104,20 @@ final class ShardSupervisor {
     }
 
     void runTick(Duration refreshInterval) {
+        transactionScheduler.runTick();
+        updateLegacyWorkers();
         tasks.values().forEach(task -> task.runTick(refreshInterval));
+        importPending = !assigned || tasks.values().stream().anyMatch(Task::isImportPending);
+    }
+
+    /** Returns whether a new shard has yet to import the positions of the other sites. Thread-safe. */
+    boolean isImportPending() {
+        return importPending;
+    }
+
+    private void updateLegacyWorkers() {
+        SiteAssignment assignment = membership.getAssignments().get().get(scope.site());
+        legacyWorkersPresent = assignment == null || assignment.hasLegacyWorkers();
     }
 
     private List<ShardId> findAssignedShards(List<WorkerInfo> owners) {
@@ -105,7 +129,8 @@ final class ShardSupervisor {
 
     private final class Task {
         private final ShardId id;
-        private final TransactionalIdPair transactionalIds;
+        private final ShardProblem problem;
+        private final Backoff backoff = new Backoff(Duration.ofMillis(50), MAX_BACKOFF);
         private PositionShard shard;
         private int failureCount;
         private long notRunningNanos;
@@ -113,13 +138,21 @@ final class ShardSupervisor {
 
         Task(ShardId id) {
             this.id = id;
-            transactionalIds = new TransactionalIdPair(context, id);
+            problem = new ShardProblem(context, id);
             shard = startShard();
         }
 
         void runTick(Duration refreshInterval) {
             shard.runTick(refreshInterval);
             long nowNanos = context.scheduler().getNanoTime();
+            if (failureCount < FAILURE_COUNT_FOR_PROBLEM) {
+                WriteDelay delay = shard.getLongestDelay();
+                if (nowNanos - delay.startNanos() > PROBLEM_DELAY_NANOS) {
+                    problem.reportDelay(delay, shard::countGroups);
+                } else {
+                    problem.clearProblem();
+                }
+            }
             if (!shard.isRunning()) {
                 notRunningNanos = nowNanos;
                 return;
@@ -129,17 +162,23 @@ final class ShardSupervisor {
             }
             if (failureCount > 0 && nowNanos - notRunningNanos > STABLE_RUN_NANOS) {
                 failureCount = 0;
-                clearProblem();
+                backoff.reset();
             }
         }
 
-        void clearProblem() {
-            context.problems().clear(PROBLEM_KIND, id.getOffsetsPartition().toString());
+        boolean isImportPending() {
+            return !shard.isRunning()
+                    || (context.scheduler().getNanoTime() - notRunningNanos < FIRST_IMPORT_TIMEOUT_NANOS
+                            && membership.getAssignments().get().keySet().stream()
+                                    .anyMatch(site ->
+                                            !site.equals(scope.site()) && shard.getTranslatedNanos(site) == null));
         }
 
         private PositionShard startShard() {
+            long ownerId = membership.getSelf().incarnation() + sessionCount++;
+            ShardSession session = new ShardSession(context, id, ownerId, () -> legacyWorkersPresent, this::onFailure);
             PositionShard newShard = new PositionShard(
-                    context, id, transactionalIds, scope, waitingPositions, onLoaded, onTranslated, this::onFailure);
+                    session, transactionScheduler, scope, waitingPositions, requestTick, onTranslated);
             newShard.start(continuityDeadlineNanos);
             return newShard;
         }
@@ -149,18 +188,10 @@ final class ShardSupervisor {
             if (failureCount == 0) {
                 LOG.info("Reloading the positions of {}: {}", id.getOffsetsPartition(), failure.toString());
             }
-            Duration backoff = Duration.ofMillis(
-                    INITIAL_BACKOFF_MS << Math.min(failureCount / FAILURES_PER_BACKOFF_STEP, MAX_BACKOFF_EXPONENT));
             if (++failureCount >= FAILURE_COUNT_FOR_PROBLEM) {
-                context.problems()
-                        .report(
-                                PROBLEM_KIND,
-                                id.getOffsetsPartition().toString(),
-                                "The positions of this partition's groups are not mirrored: " + failure,
-                                "Restore the local brokers. Grant Read on __consumer_offsets, and Read and Write on topics, groups and transactional IDs with the prefix "
-                                        + TopicNames.INTERNAL_PREFIX);
+                problem.reportLoadFailure(failure);
             }
-            context.scheduler().schedule(backoff, this::confirmAndRestart);
+            context.scheduler().schedule(backoff.nextDelay(), this::confirmAndRestart);
         }
 
         private void confirmAndRestart() {
@@ -171,10 +202,7 @@ final class ShardSupervisor {
                 if (findAssignedShards(assignment.positionOwners()).contains(id)) {
                     shard = startShard();
                 } else {
-                    context.scheduler()
-                            .schedule(
-                                    Duration.ofMillis(INITIAL_BACKOFF_MS << MAX_BACKOFF_EXPONENT),
-                                    this::confirmAndRestart);
+                    context.scheduler().schedule(MAX_BACKOFF, this::confirmAndRestart);
                 }
             });
         }

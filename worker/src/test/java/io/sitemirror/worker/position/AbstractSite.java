@@ -37,7 +37,7 @@ abstract class AbstractSite {
         final PositionMirror mirror;
 
         Worker(int index) {
-            WorkerInfo self = new WorkerInfo(new HostPort(name, index + 1), mesh.random.nextLong());
+            WorkerInfo self = WorkerInfo.create(new HostPort(name, index + 1), mesh.random.nextLong());
             membership = new StaticMembership(name, self);
             transport = mesh.network.addWorker(name, self.address(), process);
             translator = startRecordPath(this);

@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
@@ -13,13 +12,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions of a position shard whose markers Kafka delays, drops or skips. */
-class MissingMarkerTest extends PositionScenario {
+class MissingMarkerTest extends CommitScenario {
     private static final String ALTERNATE_SUFFIX = ".alternate";
 
-    @ParameterizedTest
-    @ValueSource(strings = {GroupRecord.TOPIC, ShardId.STATE_TOPIC, ClampedPosition.TOPIC})
-    void translatesAndTakesOverWhileAMarkerIsMissing(String topic) {
-        dropPrimaryMarkers(east, topic);
+    @Test
+    void translatesAndTakesOverWhileAMarkerIsMissing() {
+        dropPrimaryMarkers(east, GroupRecord.TOPIC);
         commitAndWait(north, 110);
         commitAndWait(north, 120);
         mesh.advanceSeconds(3);
@@ -107,20 +105,8 @@ class MissingMarkerTest extends PositionScenario {
         assertPositions(110, 110, 110);
     }
 
-    private static List<PositionShard> getRunningShards(SimulatedSite site) {
-        return site.workers.stream()
-                .flatMap(worker -> worker.mirror.getRunningShards().stream())
-                .toList();
-    }
-
     private static void dropPrimaryMarkers(SimulatedSite site, String topic) {
         site.dropMarkers((transactionalId, partition) ->
                 !transactionalId.endsWith(ALTERNATE_SUFFIX) && partition.topic().equals(topic));
-    }
-
-    private void restartWorkers(SimulatedSite site) {
-        site.killWorkers();
-        site.restoreWorkers();
-        mesh.advanceSeconds(5);
     }
 }

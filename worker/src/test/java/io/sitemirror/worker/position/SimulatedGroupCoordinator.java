@@ -5,21 +5,23 @@ import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
+import io.sitemirror.worker.kafka.group.CoordinatorReplicas;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.kafka.group.GroupRecordDecoder;
 import io.sitemirror.worker.kafka.group.GroupWriter;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.testing.SimulatedBrokers;
 import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.testing.SimulatedLog;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -27,9 +29,9 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** The group coordinators of one simulated cluster. They materialize offsets from the log, as brokers do. */
@@ -155,70 +157,107 @@ final class SimulatedGroupCoordinator {
     }
 
     GroupWriter createWriter(Scheduler process) {
-        return new GroupWriter() {
-            @Override
-            public void refreshCoordinator(String routingGroup) {
-                // The model has no routing.
-            }
+        return new Writer(process);
+    }
 
-            @Override
-            public void commitOffsets(
-                    ProducerIdentity producer,
-                    String routingGroup,
-                    String group,
-                    Map<TopicPartition, OffsetAndMetadata> commits,
-                    Consumer<Map<TopicPartition, KafkaException>> onResult,
-                    Consumer<KafkaException> onFailure) {
-                readLogs();
-                boolean verified = openTransactions.containsKey(producer.producerId());
-                if (!verified && !pendingVerifications.add(producer)) {
-                    process.execute(() -> onFailure.accept(new KafkaException("Another verification is pending")));
-                    return;
-                }
-                busyUntilNanos = Math.max(busyUntilNanos, clock.getNanoTime()) + serviceTime.toNanos();
-                Runnable sendCommit = () -> cluster.sendWrite(
-                        process,
-                        getPartition(GroupRecord.TOPIC, group),
-                        () -> appendTranslations(producer, group, commits),
-                        cluster.delayByReplication(process, onResult),
-                        onFailure);
-                TopicPartition verifier = SimulatedBrokers.getTransactionPartition(producer.transactionalId());
-                process.schedule(
-                        Duration.ofNanos(busyUntilNanos - clock.getNanoTime()),
-                        verified ? sendCommit : () -> cluster.getBrokers().runWhenReadable(verifier, sendCommit));
-            }
+    private final class Writer implements GroupWriter {
+        private final Scheduler process;
 
-            @Override
-            public boolean hasIdleConnection(String routingGroup) {
-                return busyUntilNanos <= clock.getNanoTime();
-            }
+        Writer(Scheduler process) {
+            this.process = process;
+        }
 
-            @Override
-            public void appendRecords(
-                    ProducerIdentity producer,
-                    TopicPartition partition,
-                    int baseSequence,
-                    List<KeyValue> records,
-                    Consumer<AppendResult> onSuccess,
-                    Consumer<KafkaException> onFailure) {
-                List<LogRecord> batch = records.stream()
-                        .map(record -> new LogRecord(
-                                0,
-                                0,
-                                ByteBuffer.wrap(record.key()),
-                                record.value() == null ? null : ByteBuffer.wrap(record.value()),
-                                new Header[0]))
-                        .toList();
-                cluster.sendWrite(
-                        process,
-                        partition,
-                        () -> cluster.getLog(partition).appendTransactionalRecords(producer, batch),
-                        cluster.delayByReplication(
-                                process,
-                                offset -> onSuccess.accept(new AppendResult(offset, baseSequence + batch.size()))),
-                        onFailure);
+        @Override
+        public void refreshCoordinator(String routingGroup) {
+            // The model has no routing.
+        }
+
+        @Override
+        public void commitOffsets(
+                ProducerIdentity producer,
+                String routingGroup,
+                String group,
+                Map<TopicPartition, OffsetAndMetadata> commits,
+                Consumer<Map<TopicPartition, KafkaException>> onResult,
+                Consumer<KafkaException> onFailure) {
+            readLogs();
+            boolean verified = openTransactions.containsKey(producer.producerId());
+            if (!verified && !pendingVerifications.add(producer)) {
+                process.execute(() -> onFailure.accept(new KafkaException("Another verification is pending")));
+                return;
             }
-        };
+            busyUntilNanos = Math.max(busyUntilNanos, clock.getNanoTime()) + serviceTime.toNanos();
+            Runnable sendCommit = () -> cluster.sendWrite(
+                    process,
+                    getPartition(GroupRecord.TOPIC, group),
+                    () -> appendTranslations(producer, group, commits),
+                    cluster.delayByReplication(process, onResult),
+                    onFailure);
+            TopicPartition verifier = SimulatedBrokers.getTransactionPartition(producer.transactionalId());
+            process.schedule(
+                    Duration.ofNanos(busyUntilNanos - clock.getNanoTime()),
+                    verified ? sendCommit : () -> cluster.getBrokers().runWhenReadable(verifier, sendCommit));
+        }
+
+        @Override
+        public boolean hasIdleConnection(String routingGroup) {
+            return busyUntilNanos <= clock.getNanoTime();
+        }
+
+        @Override
+        public void commitMetadata(
+                String group,
+                TopicPartition partition,
+                String metadata,
+                Runnable onSuccess,
+                Consumer<KafkaException> onFailure) {
+            cluster.sendWrite(
+                    process,
+                    getPartition(GroupRecord.TOPIC, group),
+                    () -> getWritableLog(group)
+                            .appendRecords(List.of(createCommit(group, partition, new OffsetAndMetadata(0, metadata)))),
+                    cluster.delayByReplication(process, offset -> onSuccess.run()),
+                    onFailure);
+        }
+
+        @Override
+        public void fetchMetadata(
+                String group, TopicPartition partition, Consumer<String> onResult, Consumer<KafkaException> onFailure) {
+            cluster.getBrokers()
+                    .runWhenReadable(
+                            getPartition(GroupRecord.TOPIC, group),
+                            () -> cluster.sendRequest(
+                                    process,
+                                    () -> Optional.ofNullable(fetchOffset(group, partition))
+                                            .map(GroupRecord.OffsetCommit::metadata)
+                                            .orElse(""),
+                                    onResult,
+                                    onFailure));
+        }
+
+        @Override
+        public void appendBatch(
+                TopicPartition partition, ProduceBatch batch, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+            cluster.submitProduceRequest(() -> cluster.sendWrite(
+                    process,
+                    partition,
+                    () -> cluster.getLog(partition).appendBatch(batch),
+                    cluster.delayByReplication(process, offset -> onSuccess.run()),
+                    onFailure));
+        }
+
+        @Override
+        public CoordinatorReplicas getCoordinatorReplicas() {
+            return cluster.getBrokers().getCoordinatorReplicas(readOffsets.length);
+        }
+    }
+
+    private SimulatedLog getWritableLog(String group) {
+        SimulatedLog log = getLog(GroupRecord.TOPIC, group);
+        if (log.getHealth() != SimulatedLog.Health.WRITABLE) {
+            throw new CoordinatorNotAvailableException("The partition is " + log.getHealth());
+        }
+        return log;
     }
 
     private Map<TopicPartition, KafkaException> appendTranslations(
@@ -240,7 +279,7 @@ final class SimulatedGroupCoordinator {
             return rejections;
         }
         beforeTranslation.run();
-        getLog(GroupRecord.TOPIC, group)
+        getWritableLog(group)
                 .appendTransactionalRecords(
                         producer,
                         commits.entrySet().stream()

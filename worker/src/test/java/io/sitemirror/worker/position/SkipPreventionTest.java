@@ -255,7 +255,7 @@ class SkipPreventionTest extends PositionScenario {
         mesh.sites.forEach(SimulatedSite::killWorkers);
         mesh.simulation.advanceTime(Duration.ofHours(13));
         for (int index = 0; index < 2; index++) {
-            east.cluster.getCoordinator().setNextEpoch(new ShardId(index, 2).getTransactionalId(), 0);
+            east.cluster.getCoordinator().setNextEpoch(new ShardId(index, 2).getTransactionalId(0), 0);
         }
         mesh.restoreAll();
         mesh.advanceSeconds(10);

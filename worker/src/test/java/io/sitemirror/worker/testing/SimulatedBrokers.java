@@ -1,11 +1,14 @@
 package io.sitemirror.worker.testing;
 
+import io.sitemirror.worker.kafka.group.CoordinatorReplicas;
+import io.sitemirror.worker.kafka.group.GroupRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -20,6 +23,7 @@ public final class SimulatedBrokers {
     private static final int NO_BROKER = -1;
 
     private final Map<TopicPartition, List<Integer>> replicas = new HashMap<>();
+    private final Map<Integer, CoordinatorReplicas> coordinatorReplicas = new HashMap<>();
     private final List<Runnable> stalledTasks = new ArrayList<>();
     private final SimulatedCluster cluster;
     private int brokerCount = 1;
@@ -41,6 +45,15 @@ public final class SimulatedBrokers {
         brokerCount = count;
         placementSeed = cluster.getRandom().nextLong();
         replicas.clear();
+        coordinatorReplicas.clear();
+    }
+
+    public CoordinatorReplicas getCoordinatorReplicas(int offsetsPartitionCount) {
+        return coordinatorReplicas.computeIfAbsent(
+                fenced ? failedBrokerId : NO_BROKER,
+                fencedId -> new CoordinatorReplicas(
+                        describeTopic(GroupRecord.TOPIC, offsetsPartitionCount, fencedId),
+                        describeTopic(TRANSACTION_TOPIC, TRANSACTION_PARTITION_COUNT, fencedId)));
     }
 
     /** Returns the broker IDs of {@code partition}, with the preferred leader first. */
@@ -106,6 +119,14 @@ public final class SimulatedBrokers {
     /** Runs {@code task} now, or after the failover of a replica of {@code partition}. */
     public void runWhenWritable(TopicPartition partition, Runnable task) {
         runOrStall(isWriteStalled(partition), task);
+    }
+
+    private List<CoordinatorReplicas.Replicas> describeTopic(String topic, int partitionCount, int fencedId) {
+        return IntStream.range(0, partitionCount)
+                .mapToObj(index -> getReplicas(new TopicPartition(topic, index)))
+                .map(assigned -> new CoordinatorReplicas.Replicas(
+                        assigned, assigned.stream().filter(id -> id != fencedId).toList()))
+                .toList();
     }
 
     private void runOrStall(boolean stalled, Runnable task) {

@@ -99,7 +99,7 @@ public final class SimulatedCluster {
         return () -> requests.remove().run();
     }
 
-    void submitProduceRequest(Runnable sendRequest) {
+    public void submitProduceRequest(Runnable sendRequest) {
         Executor sender = nextProduceSender;
         nextProduceSender = Runnable::run;
         sender.execute(sendRequest);

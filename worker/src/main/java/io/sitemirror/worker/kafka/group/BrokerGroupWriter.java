@@ -5,22 +5,27 @@ import io.sitemirror.worker.kafka.CoordinatorClient;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.TopicMetadata;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -28,12 +33,14 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 import org.apache.kafka.common.requests.TxnOffsetCommitResponse;
 
@@ -56,13 +63,6 @@ public final class BrokerGroupWriter implements GroupWriter {
     private static final Set<Errors> TRANSIENT_REJECTIONS =
             EnumSet.of(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.CONCURRENT_TRANSACTIONS);
 
-    /**
-     * The batch's sequence makes a retry idempotent. A broker also answers NOT_ENOUGH_REPLICAS when another append of the
-     * transaction cancels its verification with the coordinator.
-     */
-    private static final Set<Errors> TRANSIENT_APPEND_ERRORS =
-            EnumSet.of(Errors.NOT_ENOUGH_REPLICAS, Errors.NOT_LEADER_OR_FOLLOWER);
-
     private static final int MAX_RETRY_COUNT = 100;
 
     private final KafkaEventLoop eventLoop;
@@ -70,10 +70,13 @@ public final class BrokerGroupWriter implements GroupWriter {
     private final CoordinatorClient coordinators;
     private final Map<Integer, ConnectionPool> pools = new HashMap<>();
 
+    private final CoordinatorReplicaCache replicaCache;
+
     public BrokerGroupWriter(KafkaEventLoop eventLoop) {
         this.eventLoop = eventLoop;
         brokers = eventLoop.getBrokerClient();
         coordinators = new CoordinatorClient(brokers, CoordinatorType.GROUP);
+        replicaCache = new CoordinatorReplicaCache(eventLoop);
     }
 
     @Override
@@ -113,88 +116,107 @@ public final class BrokerGroupWriter implements GroupWriter {
     }
 
     @Override
-    public void appendRecords(
-            ProducerIdentity producer,
+    public void commitMetadata(
+            String group,
             TopicPartition partition,
-            int baseSequence,
-            List<KeyValue> records,
-            Consumer<AppendResult> onSuccess,
+            String metadata,
+            Runnable onSuccess,
             Consumer<KafkaException> onFailure) {
-        long timestampMs = eventLoop.getCurrentTimeMillis();
-        MemoryRecords batch = MemoryRecords.withTransactionalRecords(
-                Compression.NONE,
-                producer.producerId(),
-                producer.epoch(),
-                baseSequence,
-                records.stream()
-                        .map(record -> new SimpleRecord(timestampMs, record.key(), record.value()))
-                        .toArray(SimpleRecord[]::new));
-        ProduceRequestData data = new ProduceRequestData()
-                .setTransactionalId(producer.transactionalId())
-                .setAcks((short) -1)
-                .setTimeoutMs(brokers.getRequestTimeoutMs());
+        OffsetCommitRequestData data = new OffsetCommitRequestData()
+                .setGroupId(group)
+                .setTopics(List.of(new OffsetCommitRequestTopic()
+                        .setName(partition.topic())
+                        .setPartitions(List.of(new OffsetCommitRequestPartition()
+                                .setPartitionIndex(partition.partition())
+                                .setCommittedMetadata(metadata)))));
+        sendToCoordinator(
+                group,
+                OffsetCommitRequest.Builder.forTopicNames(data),
+                requireSuccess(response -> onSuccess.run(), onFailure),
+                onFailure);
+    }
+
+    @Override
+    public void fetchMetadata(
+            String group, TopicPartition partition, Consumer<String> onResult, Consumer<KafkaException> onFailure) {
+        OffsetFetchRequestData data = new OffsetFetchRequestData()
+                .setGroups(List.of(new OffsetFetchRequestGroup()
+                        .setGroupId(group)
+                        .setTopics(List.of(new OffsetFetchRequestTopics()
+                                .setName(partition.topic())
+                                .setPartitionIndexes(List.of(partition.partition()))))));
+        Consumer<OffsetFetchResponse> onResponse = response -> onResult.accept(response.data().groups().stream()
+                .flatMap(result -> result.topics().stream())
+                .flatMap(topic -> topic.partitions().stream())
+                .map(result -> Objects.toString(result.metadata(), ""))
+                .findFirst()
+                .orElse(""));
+        sendToCoordinator(
+                group,
+                OffsetFetchRequest.Builder.forTopicNames(data, false),
+                requireSuccess(onResponse, onFailure),
+                onFailure);
+    }
+
+    @Override
+    public void appendBatch(
+            TopicPartition partition, ProduceBatch batch, Runnable onSuccess, Consumer<KafkaException> onFailure) {
+        TopicMetadata metadata = brokers.getMetadata();
+        metadata.addTopic(partition.topic());
+        Optional<Node> leader = metadata.currentLeader(partition).leader;
+        Consumer<KafkaException> onAppendFailure = failure -> {
+            metadata.requestUpdate(false);
+            onFailure.accept(failure);
+        };
+        if (leader.isEmpty()) {
+            eventLoop.execute(() -> onAppendFailure.accept(Errors.LEADER_NOT_AVAILABLE.exception()));
+            return;
+        }
+        ProduceRequestData data =
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(brokers.getRequestTimeoutMs());
         data.topicData()
                 .add(new TopicProduceData()
                         .setName(partition.topic())
                         .setPartitionData(List.of(new PartitionProduceData()
                                 .setIndex(partition.partition())
-                                .setRecords(batch))));
-        sendAppend(
-                partition,
-                data,
-                DefaultRecordBatch.incrementSequence(baseSequence, records.size()),
-                MAX_RETRY_COUNT,
-                onSuccess,
-                onFailure);
+                                .setRecords(MemoryRecords.readableRecords(batch.encodeBytes())))));
+        ConnectionPool pool = getPool(leader.get().id());
+        int connectionIndex = pool.acquireConnection();
+        brokers.send(
+                leader.get().id(),
+                connectionIndex,
+                ProduceRequest.builder(data, true),
+                pool.releaseBefore(connectionIndex, requireSuccess(response -> onSuccess.run(), onAppendFailure)),
+                pool.releaseBefore(connectionIndex, onFailure));
     }
 
-    private void sendAppend(
-            TopicPartition partition,
-            ProduceRequestData data,
-            int nextSequence,
-            int retryCount,
-            Consumer<AppendResult> onSuccess,
-            Consumer<KafkaException> onFailure) {
-        Consumer<ProduceResponse> onResponse = response -> response.errorCounts().keySet().stream()
+    @Override
+    public CoordinatorReplicas getCoordinatorReplicas() {
+        return replicaCache.getReplicas();
+    }
+
+    private static <R extends AbstractResponse> Consumer<R> requireSuccess(
+            Consumer<R> onSuccess, Consumer<KafkaException> onFailure) {
+        return response -> response.errorCounts().keySet().stream()
                 .filter(error -> error != Errors.NONE)
                 .findFirst()
-                .ifPresentOrElse(
-                        error -> {
-                            if (error.exception() instanceof InvalidMetadataException) {
-                                brokers.getMetadata().requestUpdate(false);
-                            }
-                            if (retryCount > 0 && TRANSIENT_APPEND_ERRORS.contains(error)) {
-                                eventLoop.schedule(
-                                        RETRY_BACKOFF,
-                                        () -> sendAppend(
-                                                partition, data, nextSequence, retryCount - 1, onSuccess, onFailure));
-                            } else {
-                                onFailure.accept(error.exception(partition + ": " + error.message()));
-                            }
-                        },
-                        () -> onSuccess.accept(new AppendResult(
-                                response.data()
-                                        .responses()
-                                        .iterator()
-                                        .next()
-                                        .partitionResponses()
-                                        .get(0)
-                                        .baseOffset(),
-                                nextSequence)));
-        findLeader(
-                partition,
-                eventLoop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(brokers.getRequestTimeoutMs()),
-                leader -> {
-                    ConnectionPool pool = getPool(leader.id());
-                    int connectionIndex = pool.acquireConnection();
-                    brokers.send(
-                            leader.id(),
-                            connectionIndex,
-                            ProduceRequest.builder(data, true),
-                            pool.releaseBefore(connectionIndex, onResponse),
-                            pool.releaseBefore(connectionIndex, onFailure));
-                },
-                onFailure);
+                .ifPresentOrElse(error -> onFailure.accept(error.exception()), () -> onSuccess.accept(response));
+    }
+
+    private <R extends AbstractResponse> void sendToCoordinator(
+            String group,
+            AbstractRequest.Builder<?> request,
+            Consumer<R> onResponse,
+            Consumer<KafkaException> onFailure) {
+        ConnectionPool pool = getPool(coordinators.getCoordinatorId(group));
+        int connectionIndex = pool.acquireConnection();
+        coordinators.send(
+                group,
+                connectionIndex,
+                request,
+                brokers.getRequestTimeoutMs(),
+                pool.releaseBefore(connectionIndex, onResponse),
+                pool.releaseBefore(connectionIndex, onFailure));
     }
 
     private void sendCommit(
@@ -221,21 +243,6 @@ public final class BrokerGroupWriter implements GroupWriter {
                     }
                 }),
                 pool.releaseBefore(connectionIndex, onFailure));
-    }
-
-    private void findLeader(
-            TopicPartition partition, long deadlineNanos, Consumer<Node> onLeader, Consumer<KafkaException> onFailure) {
-        TopicMetadata metadata = brokers.getMetadata();
-        metadata.addTopic(partition.topic());
-        Optional<Node> leader = metadata.currentLeader(partition).leader;
-        if (leader.isPresent()) {
-            onLeader.accept(leader.get());
-        } else if (eventLoop.getNanoTime() > deadlineNanos) {
-            onFailure.accept(Errors.LEADER_NOT_AVAILABLE.exception(partition + " has no leader"));
-        } else {
-            metadata.requestUpdate(false);
-            eventLoop.schedule(RETRY_BACKOFF, () -> findLeader(partition, deadlineNanos, onLeader, onFailure));
-        }
     }
 
     private static void reportCommitResult(

@@ -1,7 +1,7 @@
 package io.sitemirror.worker.kafka.group;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
-import java.util.List;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -10,15 +10,12 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes inside an open transaction. Each call gets exactly one callback, never from inside the call. After {@code
- * onFailure} the write may still take effect, even in a later transaction, so the caller must get a new producer epoch.
+ * The writes of the position shards. Each request gets exactly one callback, never from inside the call. After {@code
+ * onFailure} a write may still take effect, even in a later transaction of the same producer epoch.
  */
 public interface GroupWriter {
     /** A record of a compacted topic; a null {@code value} deletes the key. */
     record KeyValue(byte[] key, byte @Nullable [] value) {}
-
-    /** The first offset of an appended batch, and the base sequence of the next batch. */
-    record AppendResult(long baseOffset, int nextSequence) {}
 
     /**
      * Commits offsets without a member ID, which brokers accept whether or not the group has members.
@@ -40,12 +37,22 @@ public interface GroupWriter {
     /** Returns whether a commit to the coordinator of {@code routingGroup} would not queue behind another request. */
     boolean hasIdleConnection(String routingGroup);
 
-    /** Appends one batch. */
-    void appendRecords(
-            ProducerIdentity producer,
+    /** Commits {@code metadata} with offset 0, outside a transaction, for a group without members. */
+    void commitMetadata(
+            String group,
             TopicPartition partition,
-            int baseSequence,
-            List<KeyValue> records,
-            Consumer<AppendResult> onSuccess,
+            String metadata,
+            Runnable onSuccess,
             Consumer<KafkaException> onFailure);
+
+    /** Fetches the metadata of a committed offset, which is empty if there is none. */
+    void fetchMetadata(
+            String group, TopicPartition partition, Consumer<String> onResult, Consumer<KafkaException> onFailure);
+
+    /** Sends {@code batch} once, with {@code acks=all}. */
+    void appendBatch(
+            TopicPartition partition, ProduceBatch batch, Runnable onSuccess, Consumer<KafkaException> onFailure);
+
+    /** Returns the cached replicas, and refreshes them if they are old. */
+    CoordinatorReplicas getCoordinatorReplicas();
 }

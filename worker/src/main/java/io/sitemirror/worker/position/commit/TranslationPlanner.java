@@ -133,7 +133,7 @@ public final class TranslationPlanner {
             rejectionRetryNanos = nowNanos + REJECTION_RETRY_INTERVAL_NANOS;
             state.positionsToTranslate.addAll(rejectedPositions.drain());
         }
-        state.clampedAdvances.releaseDueGroups(nowNanos);
+        state.clampedAdvances.releaseGroups();
         List<Write> writes = new ArrayList<>();
         Set<GroupState> groups = new HashSet<>();
         while (!state.positionsToTranslate.isEmpty()
@@ -174,8 +174,8 @@ public final class TranslationPlanner {
                 && write.local().kind() == LocalPosition.Kind.CLAMPED
                 && write.position().imported
                 && write.local().offset() >= write.position().committedOffset) {
-            state.clampedAdvances.addPosition(write.position(), clock.getNanoTime());
-            state.clampedAdvances.pauseReleases(clock.getNanoTime());
+            state.clampedAdvances.addPosition(write.position());
+            state.clampedAdvances.skipNextRelease();
         } else {
             state.requestEvaluation(write.position());
         }
@@ -188,6 +188,10 @@ public final class TranslationPlanner {
 
     /** Records that the broker holds the offset of {@code write}. */
     public void confirmWrite(Write write) {
+        if (write.position().imported
+                && write.position().committedOffset == write.local().offset()) {
+            state.setUnclamped(write.position(), write.getUnclamped());
+        }
         boolean isSeed = write.checkpoint().version().kind() == CheckpointVersion.Kind.SEED;
         summary.setState(
                 write.position(),
@@ -311,8 +315,19 @@ public final class TranslationPlanner {
                 && position.committedOffset == write.local().offset()
                 && position.metadataHash == write.checkpoint().metadata().hashCode()
                 && (retired || !position.refreshDue)) {
-            state.setUnclamped(position, write.getUnclamped());
             confirmWrite(write);
+            return null;
+        }
+        if (position.checkpointsOutdated
+                && position.imported
+                && write.local().kind() == LocalPosition.Kind.EXACT
+                && write.local().offset() < position.committedOffset) {
+            confirmWrite(write);
+            return null;
+        }
+        if (!position.isStored()) {
+            summary.setState(
+                    position, TranslationState.PENDING, write.checkpoint().getSite(), selection);
             return null;
         }
         return write;

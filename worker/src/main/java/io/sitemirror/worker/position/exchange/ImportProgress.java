@@ -54,8 +54,11 @@ public final class ImportProgress {
         }
     }
 
-    public void finishTransaction(boolean committed) {
+    public void finishBarrier() {
         merged = awaitingMarker;
+    }
+
+    public void finishTransaction(boolean committed) {
         if (committed) {
             translated = planned;
         } else {

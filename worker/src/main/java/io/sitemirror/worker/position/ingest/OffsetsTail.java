@@ -8,15 +8,13 @@ import io.sitemirror.worker.position.state.CommitApplier;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
-import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
-import it.unimi.dsi.fastutil.longs.LongArraySet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class OffsetsTail {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetsTail.class);
-    private static final long PENDING_MARKER_OFFSET = Long.MAX_VALUE;
 
     /** {@code timestampMs} is the record's timestamp, and {@code timeMs} is when the commit counts as activity. */
     private record LoggedCommit(GroupRecord.OffsetCommit commit, long recordOffset, long timestampMs, long timeMs) {}
@@ -40,42 +37,44 @@ public final class OffsetsTail {
     private final ShardState state;
     private final CommitApplier commitApplier;
     private final Scheduler clock;
-    private final long translatorId;
-    private final LongSet translatorIds = new LongArraySet();
+    private final LongPredicate translatorIds;
+    private final Predicate<GroupRecord> isControlRecord;
     private final long knownEndOffset;
+    private boolean replaying;
 
     /**
      * Creates a tail.
      *
-     * @param translatorId the producer ID whose commits are translations
-     * @param standbyId the same for the shard's other transactional ID
-     * @param progress the commits that took effect before its read offset are in the checkpoints already
+     * @param translatorIds selects the producer IDs whose commits are translations
+     * @param isControlRecord sees each record first, and selects those to skip
+     * @param knownEndOffset the commits that took effect before it are in the checkpoints already
      */
     public OffsetsTail(
             ShardState state,
             Scheduler clock,
-            long translatorId,
-            OptionalLong standbyId,
-            StoredShardProgress progress) {
+            LongPredicate translatorIds,
+            Predicate<GroupRecord> isControlRecord,
+            long knownEndOffset) {
         this.state = state;
         commitApplier = new CommitApplier(state);
         this.clock = clock;
-        this.translatorId = translatorId;
-        translatorIds.add(translatorId);
-        standbyId.ifPresent(translatorIds::add);
-        translatorIds.add(progress.hasProducerId() ? progress.getProducerId() : translatorId);
-        translatorIds.add(progress.hasStandbyProducerId() ? progress.getStandbyProducerId() : translatorId);
-        knownEndOffset = progress.getReadOffset();
+        this.translatorIds = translatorIds;
+        this.isControlRecord = isControlRecord;
+        this.knownEndOffset = knownEndOffset;
     }
 
     /** Applies {@code batch}, which is {@code historical} if it was written before the shard was taken over. */
     public void applyBatch(LogBatch batch, boolean historical) {
+        replaying = historical;
         if (batch.isMarker()) {
             endTransaction(batch.producerId(), batch.kind() == LogBatch.Kind.COMMIT_MARKER, batch.baseOffset());
             return;
         }
         for (LogRecord record : batch.readRecords()) {
             GroupRecord content = decodeRecord(record);
+            if (content == null || isControlRecord.test(content)) {
+                continue;
+            }
             if (content instanceof GroupRecord.OffsetCommit commit) {
                 addCommit(
                         batch,
@@ -95,15 +94,10 @@ public final class OffsetsTail {
         }
     }
 
-    /** Returns whether the translator's open transaction was seen to commit {@code position}. */
-    public boolean hasOpenTranslation(PositionState position) {
-        OpenTransaction transaction = openTransactions.get(translatorId);
-        return transaction != null && transaction.commits().containsKey(position);
-    }
-
-    /** Applies the translator's open transaction ahead of its marker, so that the transaction can store the result. */
-    public void applyOpenTranslations() {
-        endTransaction(translatorId, true, PENDING_MARKER_OFFSET);
+    /** Returns the positions in the open transaction of {@code producerId}. */
+    public Set<PositionState> getOpenPositions(long producerId) {
+        OpenTransaction transaction = openTransactions.get(producerId);
+        return transaction == null ? Set.of() : transaction.commits().keySet();
     }
 
     /** Returns where a successor must start reading if this tail has read up to {@code readOffset}. */
@@ -186,10 +180,10 @@ public final class OffsetsTail {
             boolean replaceable = translation || commit.offset() > position.history.getOffset();
             state.setCommittedOffset(position, commit.offset(), commit.metadata(), replaceable);
         } else if (translation) {
-            // A translation is stored together with its checkpoint, unless the state topic lost its tail.
-            position.rewindCheckpointLost |= effectiveOffset != PENDING_MARKER_OFFSET
-                    && logged.recordOffset() >= knownEndOffset
-                    && commit.offset() < position.committedOffset;
+            position.checkpointsOutdated |= replaying;
+            // A rewind is stored before its translation, unless the state topic lost its tail.
+            position.rewindCheckpointLost |=
+                    replaying && logged.recordOffset() >= knownEndOffset && commit.offset() < position.committedOffset;
             state.applyTranslation(position, commit);
         } else {
             commitApplier.applyCommit(position, commit, logged.timestampMs(), logged.timeMs());
@@ -197,7 +191,7 @@ public final class OffsetsTail {
     }
 
     private boolean isTranslator(long producerId) {
-        return translatorIds.contains(producerId);
+        return translatorIds.test(producerId);
     }
 
     private void removeOffset(PositionState position, long effectiveOffset) {

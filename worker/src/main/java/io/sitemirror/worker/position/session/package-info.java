@@ -1,2 +1,2 @@
-/** The broker I/O of a position shard: fencing, transactions and offset commits. */
+/** The ownership of a position shard: its resources, its lifetime and its claim. */
 package io.sitemirror.worker.position.session;

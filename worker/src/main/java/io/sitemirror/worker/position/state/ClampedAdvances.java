@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position.state;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,48 +7,43 @@ import java.util.Map;
 
 /**
  * Paces the commits that only follow a growing copy. A request names one group, so a group's clamped positions wait
- * together, for longer if more groups wait, and join any translation of the group that is planned in the meantime.
+ * together, and join any translation of the group that is planned in the meantime. Each transaction takes a share
+ * of the waiting groups, oldest first.
  */
 public final class ClampedAdvances {
-    private static final long DELAY_PER_GROUP_NANOS = Duration.ofMillis(30).toNanos();
-    private static final long MAX_DELAY_NANOS = Duration.ofMillis(1_500).toNanos();
+    private static final int MIN_GROUP_COUNT = 32;
 
-    private record Batch(long startNanos, List<PositionState> positions) {}
+    /** In a backlog every group waits, and committing all in each transaction would slow the copy down. */
+    private static final int TRANSACTIONS_PER_ROUND = 3;
 
-    private final Map<GroupState, Batch> batches = new LinkedHashMap<>();
+    private final Map<GroupState, List<PositionState>> batches = new LinkedHashMap<>();
     private final PositionQueue positionsToTranslate;
-    private long pauseEndNanos = Long.MIN_VALUE;
+    private boolean skipNextRelease;
 
     public ClampedAdvances(PositionQueue positionsToTranslate) {
         this.positionsToTranslate = positionsToTranslate;
     }
 
-    public void addPosition(PositionState position, long nowNanos) {
-        batches.computeIfAbsent(position.group, unused -> new Batch(nowNanos, new ArrayList<>()))
-                .positions()
-                .add(position);
+    public void addPosition(PositionState position) {
+        batches.computeIfAbsent(position.group, unused -> new ArrayList<>()).add(position);
     }
 
     public void releaseGroup(GroupState group) {
-        Batch batch = batches.remove(group);
-        if (batch != null) {
-            positionsToTranslate.addAll(batch.positions());
+        List<PositionState> positions = batches.remove(group);
+        if (positions != null) {
+            positionsToTranslate.addAll(positions);
         }
     }
 
-    /** Lets no group become due for the maximum delay. */
-    public void pauseReleases(long nowNanos) {
-        pauseEndNanos = nowNanos + MAX_DELAY_NANOS;
+    /** Keeps the waiting groups out of the next transaction, because each of them can cause another abort. */
+    public void skipNextRelease() {
+        skipNextRelease = true;
     }
 
-    public void releaseDueGroups(long nowNanos) {
-        long delayNanos = Math.min(batches.size() * DELAY_PER_GROUP_NANOS, MAX_DELAY_NANOS);
-        while (!batches.isEmpty() && nowNanos >= pauseEndNanos) {
-            Map.Entry<GroupState, Batch> oldest = batches.entrySet().iterator().next();
-            if (nowNanos - oldest.getValue().startNanos() < delayNanos) {
-                return;
-            }
-            releaseGroup(oldest.getKey());
-        }
+    /** Releases the share of the transaction that is being planned. */
+    public void releaseGroups() {
+        int groupCount = skipNextRelease ? 0 : Math.max(MIN_GROUP_COUNT, batches.size() / TRANSACTIONS_PER_ROUND);
+        skipNextRelease = false;
+        batches.keySet().stream().limit(groupCount).toList().forEach(this::releaseGroup);
     }
 }

@@ -102,6 +102,12 @@ public final class PositionState {
     /** Whether a former owner may have exported a later local checkpoint than the loaded one, which is then not exported. */
     public boolean localCheckpointOutdated;
 
+    /** Whether the committed offset was translated from a later checkpoint than the loaded ones. */
+    public boolean checkpointsOutdated;
+
+    /** How many changes must become durable before the next translation. */
+    public int requiredStoreCount;
+
     public boolean refreshDue;
     public TranslationState translationState = TranslationState.NONE;
 
@@ -114,6 +120,10 @@ public final class PositionState {
     public PositionState(GroupState group, TopicPartition partition) {
         this.group = group;
         this.partition = partition;
+    }
+
+    public boolean isStored() {
+        return requiredStoreCount == 0;
     }
 
     public boolean hasCheckpoints() {

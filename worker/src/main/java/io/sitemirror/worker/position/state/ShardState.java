@@ -35,6 +35,7 @@ public final class ShardState {
     public final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
     public final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
     private final List<PositionState> generationsToStore = new ArrayList<>();
+    private final List<PositionState> requiredStores = new ArrayList<>();
 
     private final Map<TopicPartition, List<PositionState>> positionsByPartition = PartitionMaps.createMap();
     private final Scheduler clock;
@@ -156,7 +157,7 @@ public final class ShardState {
 
     public void resumePosition(PositionState position) {
         if (position.clamped && position.unconvertedCommit == null) {
-            clampedAdvances.addPosition(position, clock.getNanoTime());
+            clampedAdvances.addPosition(position);
         } else {
             requestEvaluation(position);
         }
@@ -169,6 +170,39 @@ public final class ShardState {
     public void requestStore(PositionState position) {
         if (position.block != null) {
             blocksToStore.add(position.block);
+        }
+    }
+
+    /** Stores {@code position} at once, and plans no translation for it until that is durable. */
+    public void requireStore(PositionState position) {
+        requestStore(position);
+        position.requiredStoreCount++;
+        requiredStores.add(position);
+    }
+
+    public boolean isStoreRequired() {
+        return !requiredStores.isEmpty() || !generationsToStore.isEmpty();
+    }
+
+    public boolean hasUnstoredChanges() {
+        return !blocksToStore.isEmpty() || !subscriptionsToStore.isEmpty();
+    }
+
+    /** Translates {@code position} again even if its value is unchanged. */
+    public void requestRewrite(PositionState position) {
+        position.refreshDue = true;
+        requestEvaluation(position);
+    }
+
+    /** Keeps the checkpoints, and discards what rereading the whole log restores. */
+    public void discardBrokerState() {
+        for (GroupState group : groups.values()) {
+            List.copyOf(group.subscriptions.keySet()).forEach(key -> applySubscription(group, key, null));
+            for (PositionState position : group.positions.values()) {
+                position.recordOffset = PositionState.NO_OFFSET;
+                setUnclamped(position, null);
+                setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
+            }
         }
     }
 
@@ -245,13 +279,19 @@ public final class ShardState {
         if (previous == null || !previous.version().equals(checkpoint.version())) {
             // A new generation may be a rewind.
             setUnclamped(position, null);
+            requireStore(position);
         }
+        position.checkpointsOutdated = false;
         position.rewindCheckpointLost = false;
         position.putCheckpoint(checkpoint);
         markChanged(position);
     }
 
     public void setLocalCheckpoint(PositionState position, Checkpoint checkpoint) {
+        Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
+        if (previous == null || !previous.version().equals(checkpoint.version())) {
+            requireStore(position);
+        }
         position.putCheckpoint(checkpoint);
         position.localCheckpointOutdated = false;
         position.group.exportNanos = clock.getNanoTime();
@@ -319,13 +359,17 @@ public final class ShardState {
         return lastGeneration;
     }
 
-    /** Returns the task that exports the generations created so far, to be run once they are stored. */
-    public Runnable takeGenerationExportTask() {
+    /** Returns the task to run once the changes so far are durable. */
+    public Runnable takeStoreCompletionTask() {
+        List<PositionState> required = List.copyOf(requiredStores);
+        requiredStores.clear();
         List<PositionState> positions = List.copyOf(generationsToStore);
         generationsToStore.clear();
         return () -> {
             positions.forEach(position -> position.unstoredGenerationCount--);
             positionsToExport.addAll(positions);
+            required.forEach(position -> position.requiredStoreCount--);
+            positionsToTranslate.addAll(required);
         };
     }
 

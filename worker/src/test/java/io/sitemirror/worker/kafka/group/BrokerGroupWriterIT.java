@@ -12,6 +12,7 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.TransactionClient;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.EmbeddedKafka;
@@ -30,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -38,7 +38,9 @@ import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,7 +132,7 @@ class BrokerGroupWriterIT {
     }
 
     @Test
-    void lookupReadsOnlyTheCommittedRecordsOfItsGroup() throws Exception {
+    void lookupReadsOnlyTheRecordsOfItsGroupAndNoneOfAFormerOwner() throws Exception {
         int partitionCount;
         try (InternalTopics topics = new InternalTopics(
                 admin, new ObservableValue<>(TestConfigs.createThreeSites("")), new ProblemRegistry())) {
@@ -149,52 +151,47 @@ class BrokerGroupWriterIT {
                         ClampedPosition.encodeKey(group + "2", new TopicPartition("other", 0)), position.encodeValue()),
                 new GroupWriter.KeyValue(removedKey, position.encodeValue()),
                 new GroupWriter.KeyValue(removedKey, null));
-        ProducerIdentity producer = beginTransaction();
-        await().atMost(TIMEOUT).until(() -> addPartition(producer, target).isEmpty());
-        GroupWriter.AppendResult appended = runOnEventLoop(result ->
-                writer.appendRecords(producer, target, 0, records, result::complete, result::completeExceptionally));
+        ProducerIdentity formerOwner = new ProducerIdentity("", Long.MAX_VALUE - 1, (short) 0);
+        ProducerIdentity owner = new ProducerIdentity("", formerOwner.producerId(), (short) 1);
 
-        assertThat(appended.nextSequence()).isEqualTo(records.size());
+        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> appendRecords(owner, target, records));
+        List<GroupWriter.KeyValue> staleRecords = List.of(new GroupWriter.KeyValue(removedKey, position.encodeValue()));
+
+        assertThatThrownBy(() -> appendRecords(formerOwner, target, staleRecords))
+                .hasCauseInstanceOf(InvalidProducerEpochException.class);
         try (PositionLookup lookup = new PositionLookup(kafka.getClientProperties(), group)) {
-            assertThat(lookup.readPositions(TIMEOUT)).isEmpty();
-            commitTransaction(producer);
-            await().atMost(TIMEOUT)
-                    .pollInSameThread()
-                    .untilAsserted(
-                            () -> assertThat(lookup.readPositions(TIMEOUT)).isEqualTo(Map.of(partition, position)));
+            assertThat(lookup.readPositions(TIMEOUT)).isEqualTo(Map.of(partition, position));
         }
     }
 
     @Test
-    void concurrentAppendsSucceedAlthoughTheyCancelEachOthersVerification() throws Exception {
-        String topic = group + "-appends";
-        int partitionCount = 8;
-        TestTopics.createTopicAndWait(admin, topic, partitionCount);
-        List<TopicPartition> targets = IntStream.range(0, partitionCount)
-                .mapToObj(index -> new TopicPartition(topic, index))
-                .toList();
-        List<GroupWriter.KeyValue> records = List.of(new GroupWriter.KeyValue(new byte[1], null));
-        for (int count = 0; count < 3; count++) {
-            ProducerIdentity producer = beginTransaction();
-            for (TopicPartition target : targets) {
-                assertThat(addPartition(producer, target)).isEmpty();
-            }
+    void commitsAndFetchesMetadataForAPartitionOfTheOffsetsTopic() throws Exception {
+        TopicPartition key = new TopicPartition(GroupRecord.TOPIC, 0);
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> fetchMetadata(key).isEmpty());
 
-            List<CompletableFuture<GroupWriter.AppendResult>> results = targets.stream()
-                    .map(target -> {
-                        CompletableFuture<GroupWriter.AppendResult> result = new CompletableFuture<>();
-                        eventLoop.execute(() -> writer.appendRecords(
-                                producer, target, 0, records, result::complete, result::completeExceptionally));
-                        return result;
-                    })
-                    .toList();
+        runOnEventLoop(result ->
+                writer.commitMetadata(group, key, "claim", () -> result.complete(null), result::completeExceptionally));
 
-            for (CompletableFuture<GroupWriter.AppendResult> result : results) {
-                // Each transaction appends one record and one marker.
-                assertThat(result).succeedsWithin(TIMEOUT).isEqualTo(new GroupWriter.AppendResult(2L * count, 1));
-            }
-            commitTransaction(producer);
-        }
+        assertThat(fetchMetadata(key)).isEqualTo("claim");
+    }
+
+    private String fetchMetadata(TopicPartition key) throws Exception {
+        return runOnEventLoop(
+                result -> writer.fetchMetadata(group, key, result::complete, result::completeExceptionally));
+    }
+
+    private void appendRecords(ProducerIdentity producer, TopicPartition target, List<GroupWriter.KeyValue> records)
+            throws Exception {
+        ProduceBatch.Builder batch = new ProduceBatch.Builder(producer, 0, "none", 1 << 10);
+        records.forEach(record -> batch.addRecord(
+                System.currentTimeMillis(),
+                ByteBuffer.wrap(record.key()),
+                record.value() == null ? null : ByteBuffer.wrap(record.value()),
+                new Header[0]));
+        runOnEventLoop(result ->
+                writer.appendBatch(target, batch.build(), () -> result.complete(null), result::completeExceptionally));
     }
 
     private ProducerIdentity beginTransaction() throws Exception {
@@ -210,12 +207,6 @@ class BrokerGroupWriterIT {
             ProducerIdentity producer, Map<TopicPartition, OffsetAndMetadata> offsets) throws Exception {
         return runOnEventLoop(result ->
                 writer.commitOffsets(producer, group, group, offsets, result::complete, result::completeExceptionally));
-    }
-
-    private Map<TopicPartition, KafkaException> addPartition(ProducerIdentity producer, TopicPartition target)
-            throws Exception {
-        return runOnEventLoop(result ->
-                transactions.addPartitions(producer, List.of(target), result::complete, result::completeExceptionally));
     }
 
     private void commitTransaction(ProducerIdentity producer) throws Exception {

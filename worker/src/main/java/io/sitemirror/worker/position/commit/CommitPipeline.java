@@ -1,0 +1,116 @@
+package io.sitemirror.worker.position.commit;
+
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.position.session.ShardContext;
+import io.sitemirror.worker.position.session.ShardSession;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the {@code TxnOffsetCommit} requests of one transaction. It runs on the commit thread, so that its round trips
+ * do not wait for the shards' work, and it shares no mutable state with them.
+ */
+final class CommitPipeline {
+    /** Requests that are unsent this long after the first append move to the next transaction, before this expires. */
+    private static final long SEND_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Each concurrent request needs a connection, so a fast broker gets them over about this time. */
+    private static final long SEND_DURATION_NANOS = Duration.ofMillis(40).toNanos();
+
+    /** Beyond this, a request is sent only if it need not queue behind another. */
+    private static final int MAX_QUEUED_REQUESTS = 32;
+
+    record Request(String group, Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+    private final List<Map<TopicPartition, KafkaException>> results = new ArrayList<>();
+    private final ShardContext context;
+    private final String routingGroup;
+    private final ProducerIdentity producer;
+    private final List<Request> requests;
+    private final Consumer<List<Map<TopicPartition, KafkaException>>> onResults;
+    private final Consumer<KafkaException> onFailure;
+    private int pendingRequestCount;
+    private long latencyNanos;
+    private @Nullable Long firstAppendNanos;
+    private volatile boolean cancelled;
+
+    /**
+     * Creates a pipeline whose callbacks run on the shards' thread.
+     *
+     * @param onResults receives the rejected partitions of each request that was sent, a prefix of {@code requests}
+     */
+    CommitPipeline(
+            ShardSession session,
+            ProducerIdentity producer,
+            List<Request> requests,
+            Consumer<List<Map<TopicPartition, KafkaException>>> onResults,
+            Consumer<KafkaException> onFailure) {
+        context = session.getContext();
+        routingGroup = session.getControlGroup();
+        this.producer = producer;
+        this.requests = requests;
+        this.onResults = session.guardCallback(onResults);
+        this.onFailure = session.guardCallback(onFailure);
+    }
+
+    void startRequests() {
+        context.commitScheduler().execute(this::sendRequests);
+    }
+
+    void cancelRequests() {
+        cancelled = true;
+    }
+
+    private void sendRequests() {
+        while (!cancelled && results.size() < requests.size() && canSendRequest()) {
+            sendRequest(results.size());
+        }
+        if (pendingRequestCount == 0 && !cancelled) {
+            context.scheduler().execute(() -> onResults.accept(results));
+        }
+    }
+
+    private void sendRequest(int index) {
+        Request request = requests.get(index);
+        results.add(Map.of());
+        pendingRequestCount++;
+        long sendNanos = context.commitScheduler().getNanoTime();
+        Consumer<Map<TopicPartition, KafkaException>> onResult = rejections -> {
+            long nowNanos = context.commitScheduler().getNanoTime();
+            latencyNanos = Math.max(latencyNanos, nowNanos - sendNanos);
+            results.set(index, rejections);
+            if (firstAppendNanos == null
+                    && rejections.size() < request.offsets().size()) {
+                firstAppendNanos = nowNanos;
+            }
+            pendingRequestCount--;
+            sendRequests();
+        };
+        context.commitWriter()
+                .commitOffsets(producer, routingGroup, request.group(), request.offsets(), onResult, failure -> {
+                    cancelled = true;
+                    context.scheduler().execute(() -> onFailure.accept(failure));
+                });
+    }
+
+    /**
+     * Allows one request at a time until the broker has appended one. Until then it verifies each with the transaction
+     * coordinator, and fails a pending verification when another of the same transactional ID arrives.
+     */
+    private boolean canSendRequest() {
+        if (firstAppendNanos == null) {
+            return pendingRequestCount == 0;
+        }
+        return context.commitScheduler().getNanoTime() - firstAppendNanos <= SEND_TIMEOUT_NANOS
+                && pendingRequestCount <= requests.size() * latencyNanos / SEND_DURATION_NANOS
+                && (pendingRequestCount < MAX_QUEUED_REQUESTS
+                        || context.commitWriter().hasIdleConnection(routingGroup));
+    }
+}

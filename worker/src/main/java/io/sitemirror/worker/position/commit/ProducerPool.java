@@ -1,0 +1,211 @@
+package io.sitemirror.worker.position.commit;
+
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.group.CoordinatorReplicas;
+import io.sitemirror.worker.position.session.ShardClaim;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.position.session.ShardSession;
+import io.sitemirror.worker.runtime.Backoff;
+import io.sitemirror.worker.status.ProblemRegistry;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Selects the transactional ID of a shard, and replaces one whose coordinator has stalled. This affects only progress:
+ * the IDs do not fence each other.
+ */
+public final class ProducerPool {
+    private static final Logger LOG = LoggerFactory.getLogger(ProducerPool.class);
+    private static final String PROBLEM_KIND = "position_transaction_incomplete";
+
+    /** Enough for an ID in each of the default 50 partitions of {@code __transaction_state}. IDs are reused. */
+    private static final int ID_COUNT = 256;
+
+    /** Keeps a coordinator that answers but does not complete transactions from being selected again at once. */
+    private static final long EXCLUSION_NANOS = Duration.ofSeconds(15).toNanos();
+
+    /** Exceeds the brokers' default {@code request.timeout.ms}, after which they send a marker again. */
+    private static final long PROBLEM_DELAY_NANOS = Duration.ofSeconds(40).toNanos();
+
+    private final Map<Integer, ShardProducer> producers = new TreeMap<>();
+
+    /** By ID index, when the ID stalled. */
+    private final Map<Integer, Long> stalledIds = new TreeMap<>();
+
+    private final Set<String> reportedIds = new HashSet<>();
+    private final Backoff stallTimeout = new Backoff(Duration.ofMillis(400), Duration.ofSeconds(30));
+    private final TransactionTimeout transactionTimeout = new TransactionTimeout();
+    private final ShardSession session;
+    private final ShardClaim claim;
+    private final TransactionScheduler scheduler;
+    private CoordinatorReplicas replicas = CoordinatorReplicas.UNKNOWN;
+    private @Nullable ShardProducer preferred;
+
+    /** Remains in use while a better placed ID is initialized. */
+    private @Nullable ShardProducer current;
+
+    private int idCount;
+
+    public ProducerPool(ShardSession session, ShardClaim claim, TransactionScheduler scheduler) {
+        this.session = session;
+        this.claim = claim;
+        this.scheduler = scheduler;
+    }
+
+    public void runTick() {
+        boolean recovered = stalledIds
+                .entrySet()
+                .removeIf(entry ->
+                        session.getNanoTime() - entry.getValue() > EXCLUSION_NANOS && !isInitializing(entry.getKey()));
+        CoordinatorReplicas currentReplicas = session.getContext().writer().getCoordinatorReplicas();
+        int currentIdCount = session.hasLegacyWorkers() ? ShardId.LEGACY_ID_COUNT : ID_COUNT;
+        if (preferred == null
+                || recovered
+                || idCount != currentIdCount
+                || !replicas.equals(currentReplicas)
+                || stalledIds.containsKey(preferred.getIdIndex())) {
+            replicas = currentReplicas;
+            idCount = currentIdCount;
+            preferred = selectProducer();
+        }
+        Long startNanos = preferred.findInitializationStartNanos();
+        if (startNanos != null && !stalledIds.containsKey(preferred.getIdIndex()) && isStalled(startNanos)) {
+            replaceProducer(preferred);
+        }
+        producers.values().forEach(this::updateProblem);
+    }
+
+    /** Returns a producer that has an identity, or null. No transaction may be running. */
+    @Nullable
+    ShardProducer findReadyProducer() {
+        if (preferred != null && preferred.findIdentity() != null) {
+            current = preferred;
+        }
+        if (current == null || current.getIdIndex() >= idCount) {
+            return null;
+        }
+        current.applyTimeout();
+        return current.findIdentity() == null ? null : current;
+    }
+
+    @Nullable
+    KafkaException getFailure() {
+        return producers.values().stream()
+                .map(ShardProducer::getFailure)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether the coordinator has stalled on a step that began at {@code startNanos}. */
+    boolean isStalled(long startNanos) {
+        return scheduler.isStalled(startNanos, stallTimeout.getDelay());
+    }
+
+    void recordTransaction(long openNanos, boolean completed) {
+        transactionTimeout.recordTransaction(openNanos);
+        if (completed) {
+            stallTimeout.reset();
+        }
+    }
+
+    /** Continues with an ID on other brokers. The timeout doubles until a transaction completes. */
+    void replaceProducer(ShardProducer stalled) {
+        stalled.renewEpoch();
+        stalledIds.put(stalled.getIdIndex(), session.getNanoTime());
+        stallTimeout.nextDelay();
+        preferred = selectProducer();
+        LOG.debug(
+                "The coordinator of {} has stalled; continuing with {}",
+                stalled.getTransactionalId(),
+                preferred.getTransactionalId());
+    }
+
+    /** Aborts a former owner's transaction, which blocks consumers until it ends. */
+    void abortTransaction(int idIndex) {
+        IntStream indexes = idIndex == ShardClaim.UNKNOWN_ID_INDEX
+                ? IntStream.range(0, ShardId.LEGACY_ID_COUNT)
+                : IntStream.of(idIndex);
+        indexes.forEach(index -> getProducer(index).renewEpoch());
+    }
+
+    /** Returns whether {@code batch} has an epoch that this owner has obtained or superseded. */
+    boolean coversEpoch(LogBatch batch) {
+        return producers.values().stream().anyMatch(producer -> producer.coversEpoch(batch));
+    }
+
+    public void close() {
+        reportedIds.forEach(id -> session.getContext().problems().clear(PROBLEM_KIND, id));
+    }
+
+    private ShardProducer selectProducer() {
+        List<Integer> suspectedBrokers = stalledIds.keySet().stream()
+                .filter(this::isInitializing)
+                .flatMap(index -> getBrokers(index).stream())
+                .toList();
+        List<Integer> offsetsBrokers =
+                replicas.getOffsetsReplicas(session.getShard().index()).assigned();
+        return getProducer(IntStream.range(0, idCount)
+                .boxed()
+                .min(Comparator.<Integer, Boolean>comparing(stalledIds::containsKey)
+                        .thenComparing(index -> stalledIds.containsKey(index) && isInitializing(index))
+                        .thenComparingLong(index -> suspectedBrokers.stream()
+                                .filter(getBrokers(index)::contains)
+                                .count())
+                        // Each further broker is one whose failure can leave a transaction of this shard open.
+                        .thenComparingLong(index -> getBrokers(index).stream()
+                                .filter(broker -> !offsetsBrokers.contains(broker))
+                                .count()))
+                .orElseThrow());
+    }
+
+    private List<Integer> getBrokers(int idIndex) {
+        return replicas.getTransactionReplicas(session.getShard().getTransactionalId(idIndex))
+                .assigned();
+    }
+
+    private boolean isInitializing(int idIndex) {
+        return getProducer(idIndex).findInitializationStartNanos() != null;
+    }
+
+    private ShardProducer getProducer(int idIndex) {
+        return producers.computeIfAbsent(
+                idIndex, unused -> new ShardProducer(session, claim, scheduler, transactionTimeout, idIndex));
+    }
+
+    /** No marker can be written then, which {@code position_shard_unavailable} reports with its cause. */
+    private boolean isPartitionUnwritable() {
+        return claim.getFailure() != null;
+    }
+
+    private void updateProblem(ShardProducer producer) {
+        Long startNanos = producer.findInitializationStartNanos();
+        ProblemRegistry problems = session.getContext().problems();
+        if (startNanos == null) {
+            if (!reportedIds.isEmpty() && reportedIds.remove(producer.getTransactionalId())) {
+                problems.clear(PROBLEM_KIND, producer.getTransactionalId());
+            }
+        } else if (session.getNanoTime() - startNanos >= PROBLEM_DELAY_NANOS
+                && !isPartitionUnwritable()
+                && producer.getFailure() instanceof ConcurrentTransactionsException
+                && reportedIds.add(producer.getTransactionalId())) {
+            problems.report(
+                    PROBLEM_KIND,
+                    producer.getTransactionalId(),
+                    "Kafka does not complete a transaction of this ID, so consumers may be unable to fetch the offsets in it.",
+                    "If all brokers are healthy, restart the broker that coordinates this transactional ID.");
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package io.sitemirror.worker.position.commit;
+
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
+import io.sitemirror.worker.position.session.ShardClaim;
+import io.sitemirror.worker.position.session.ShardSession;
+import io.sitemirror.worker.position.session.WriteDelay;
+import io.sitemirror.worker.position.state.PositionState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one {@link TranslationTransaction} of a shard at a time, and neutralizes all other open translations: those of
+ * former owners and of abandoned transactions can still commit, so their positions are written again.
+ */
+public final class ShardCommitter {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardCommitter.class);
+
+    /** From one transaction's start to the next. It trades checkpoint age against the brokers' cost per transaction. */
+    private static final long TRANSACTION_INTERVAL_NANOS =
+            Duration.ofMillis(550).toNanos();
+
+    /** Between transactions, consumers can fetch stable offsets. */
+    private static final long TRANSACTION_GAP_NANOS = Duration.ofMillis(150).toNanos();
+
+    /** Covers the loading of the source's shard, its snapshot and the lookups of both sites. */
+    private static final long CATCH_UP_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final CommitContext context;
+    private final ShardSession session;
+    private final ShardClaim claim;
+    private @Nullable TranslationTransaction transaction;
+    private @Nullable ShardProducer producer;
+    private @Nullable KafkaException failure;
+    private long nextTransactionNanos = Long.MIN_VALUE;
+    private long catchUpEndNanos = Long.MIN_VALUE;
+    private long progressNanos;
+
+    /** The reader of {@code context} must have replayed the log. */
+    public ShardCommitter(CommitContext context, ShardClaim claim) {
+        this.context = context;
+        this.claim = claim;
+        session = context.session();
+        progressNanos = session.getNanoTime();
+        context.reader().getOpenTranslatorIds().forEach(this::supersedeTransaction);
+    }
+
+    /** Passes the result of a finished transaction to {@code onFinished}: whether it left nothing to write. */
+    public void runTick(Consumer<Boolean> onFinished) {
+        if (transaction == null) {
+            return;
+        }
+        transaction.advanceStep();
+        transaction.checkCoordinator();
+        if (transaction.isFinished()) {
+            failure = transaction.getFailure();
+            if (failure == null) {
+                progressNanos = session.getNanoTime();
+                nextTransactionNanos = Math.max(nextTransactionNanos, progressNanos + TRANSACTION_GAP_NANOS);
+            } else {
+                LOG.debug(
+                        "Abandoned a transaction in {}: {}",
+                        session.getShard().getOffsetsPartition(),
+                        failure.toString());
+                nextTransactionNanos = Long.MIN_VALUE;
+            }
+            onFinished.accept(transaction.isComplete());
+            transaction = null;
+            context.scheduler().releasePermit(session.getShard());
+        }
+    }
+
+    public boolean hasTransaction() {
+        return transaction != null;
+    }
+
+    /** Returns whether {@link #commitWrites} may be called. If so, it must be. */
+    public boolean tryPrepareTransaction() {
+        long nowNanos = session.getNanoTime();
+        if (transaction != null) {
+            return false;
+        }
+        producer = context.producers().findReadyProducer();
+        if (producer == null || (nowNanos < nextTransactionNanos && nowNanos >= catchUpEndNanos)) {
+            cancelPreparation();
+            return false;
+        }
+        return context.scheduler().tryAcquirePermit(session.getShard());
+    }
+
+    /** Lets other shards begin their transactions first. No transaction may be running. */
+    public void cancelPreparation() {
+        context.scheduler().releasePermit(session.getShard());
+    }
+
+    /** Begins a transaction unless {@code writes} is empty. The next follows sooner if {@code moreQueued}. */
+    public void commitWrites(List<Write> writes, boolean moreQueued) {
+        if (writes.isEmpty()) {
+            progressNanos = session.getNanoTime();
+            cancelPreparation();
+            return;
+        }
+        if (!moreQueued) {
+            nextTransactionNanos = session.getNanoTime() + TRANSACTION_INTERVAL_NANOS;
+        }
+        transaction = new TranslationTransaction(context, Objects.requireNonNull(producer), writes);
+        transaction.beginTransaction();
+    }
+
+    /** Suspends the intervals between transactions, because the next checkpoints have waited for a takeover. */
+    public void startCatchUp() {
+        catchUpEndNanos = session.getNanoTime() + CATCH_UP_NANOS;
+    }
+
+    /** Shortens the current interval to the gap, because positions have waited for the store. */
+    public void skipInterval() {
+        nextTransactionNanos = Math.min(nextTransactionNanos, progressNanos + TRANSACTION_GAP_NANOS);
+    }
+
+    public Stream<PositionState> getWrittenPositions() {
+        return transaction == null
+                ? Stream.of()
+                : transaction.getUnresolvedWrites().stream().map(Write::position);
+    }
+
+    /** Returns since when no transaction has finished, although one may be needed. */
+    public WriteDelay getDelay() {
+        KafkaException cause = Stream.of(claim.getFailure(), context.producers().getFailure(), failure)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        return new WriteDelay(session.getShard().getOffsetsPartition(), progressNanos, cause);
+    }
+
+    public void applyRecords(LogBatch batch) {
+        if (transaction == null || !transaction.includesBatch(batch)) {
+            supersedeTransaction(batch.producerId());
+        }
+    }
+
+    public void applyMarker(LogBatch marker, List<PositionState> positions) {
+        if (positions.isEmpty()) {
+            // A legacy owner claims a shard with an empty transaction.
+            if (marker.kind() == LogBatch.Kind.COMMIT_MARKER
+                    && !context.producers().coversEpoch(marker)) {
+                session.failAsFenced(session.getShard().getOffsetsPartition(), marker.baseOffset());
+            }
+        } else if (transaction != null && transaction.includesBatch(marker)) {
+            transaction.applyMarker(marker);
+        } else {
+            positions.forEach(context.state()::requestRewrite);
+        }
+    }
+
+    public void advanceTransaction() {
+        if (transaction != null) {
+            transaction.advanceStep();
+        }
+    }
+
+    public void close() {
+        if (transaction != null) {
+            transaction.cancelRequests();
+        }
+        context.scheduler().releasePermit(session.getShard());
+    }
+
+    private void supersedeTransaction(long producerId) {
+        context.reader().getOpenPositions(producerId).forEach(context.state()::requestRewrite);
+        context.producers().abortTransaction(claim.getIdIndex(producerId));
+    }
+}

@@ -1,0 +1,170 @@
+package io.sitemirror.worker.position.commit;
+
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.TransactionClient;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
+import io.sitemirror.worker.position.session.ShardClaim;
+import io.sitemirror.worker.position.session.ShardSession;
+import io.sitemirror.worker.runtime.Backoff;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transactional ID of a shard.
+ *
+ * <pre>
+ * Initializing -> Checking -> Ready
+ * Checking -> Initializing   the epoch was used before, or the log has an open transaction of the producer ID
+ * Ready -> Initializing      a request failed or stalled, and may still take effect in this epoch
+ * </pre>
+ */
+final class ShardProducer {
+    private sealed interface State {}
+
+    /** Waits for the transaction coordinator, which first ends the ID's last transaction. */
+    private record Initializing(long startNanos) implements State {}
+
+    /** Waits for the producer states of the offsets partition. */
+    private record Checking() implements State {}
+
+    private record Ready(ProducerIdentity identity, Duration timeout) implements State {}
+
+    private final Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
+    private final ShardSession session;
+    private final ShardClaim claim;
+    private final TransactionScheduler scheduler;
+    private final TransactionTimeout timeout;
+    private final TransactionClient transactions;
+    private final int idIndex;
+    private State state = new Checking();
+    private @Nullable ProducerIdentity lastIdentity;
+    private @Nullable KafkaException failure;
+
+    ShardProducer(
+            ShardSession session,
+            ShardClaim claim,
+            TransactionScheduler scheduler,
+            TransactionTimeout timeout,
+            int idIndex) {
+        this.session = session;
+        this.claim = claim;
+        this.scheduler = scheduler;
+        this.timeout = timeout;
+        this.idIndex = idIndex;
+        transactions = session.getContext().transactions();
+        startInitialization();
+    }
+
+    int getIdIndex() {
+        return idIndex;
+    }
+
+    String getTransactionalId() {
+        return session.getShard().getTransactionalId(idIndex);
+    }
+
+    /** Returns the identity for the next transaction, or null if there is none yet. */
+    @Nullable
+    ProducerIdentity findIdentity() {
+        return state instanceof Ready ready
+                        && claim.isPublished(ready.identity().producerId())
+                ? ready.identity()
+                : null;
+    }
+
+    /** Returns since when the coordinator has not granted an epoch, or null if none is requested. */
+    @Nullable
+    Long findInitializationStartNanos() {
+        return state instanceof Initializing initializing ? initializing.startNanos() : null;
+    }
+
+    @Nullable
+    KafkaException getFailure() {
+        return failure;
+    }
+
+    /** Returns whether {@code batch} has an epoch that this owner has obtained or superseded. */
+    boolean coversEpoch(LogBatch batch) {
+        return lastIdentity != null
+                && batch.producerId() == lastIdentity.producerId()
+                && batch.producerEpoch() <= lastIdentity.epoch();
+    }
+
+    /** Obtains a new epoch, which aborts an open transaction. Does nothing if that is in progress. */
+    void renewEpoch() {
+        if (state instanceof Ready) {
+            startInitialization();
+        }
+    }
+
+    /** The coordinator takes a transaction timeout only with a new epoch. */
+    void applyTimeout() {
+        if (state instanceof Ready ready && !ready.timeout().equals(timeout.getValue())) {
+            startInitialization();
+        }
+    }
+
+    private void startInitialization() {
+        long startNanos = session.getNanoTime();
+        state = new Initializing(startNanos);
+        requestEpoch(startNanos);
+    }
+
+    private void requestEpoch(long startNanos) {
+        Duration requestedTimeout = timeout.getValue();
+        transactions.initProducer(
+                getTransactionalId(),
+                requestedTimeout,
+                session.guardCallback(identity -> {
+                    scheduler.recordCompletion(startNanos);
+                    lastIdentity = identity;
+                    failure = null;
+                    state = new Checking();
+                    claim.addProducer(identity.producerId(), idIndex);
+                    session.findProducerStates(
+                            session.getShard().getOffsetsPartition(),
+                            states -> checkEpoch(new Ready(identity, requestedTimeout), states));
+                }),
+                session.guardCallback(error -> {
+                    if (error instanceof InvalidTxnTimeoutException) {
+                        timeout.recordRejection(requestedTimeout);
+                    }
+                    retryInitialization(startNanos, error);
+                }));
+    }
+
+    private void checkEpoch(Ready ready, Map<Long, ProducerState> states) {
+        ProducerState logged = states.get(ready.identity().producerId());
+        if (logged != null && logged.epoch() >= ready.identity().epoch()) {
+            startInitialization();
+        } else if (logged != null && logged.transactionOpen()) {
+            writeAbortMarker(ready.identity());
+        } else {
+            backoff.reset();
+            state = ready;
+        }
+    }
+
+    /** Kafka skips the marker of a leaderless partition. The producer's next marker ends those records too. */
+    private void writeAbortMarker(ProducerIdentity identity) {
+        long startNanos = session.getNanoTime();
+        state = new Initializing(startNanos);
+        Consumer<KafkaException> onFailure = session.guardCallback(error -> retryInitialization(startNanos, error));
+        Runnable onEnded = session.guardTask(() -> retryInitialization(startNanos, null));
+        transactions.addOffsets(
+                identity,
+                session.getControlGroup(),
+                session.guardTask(() -> transactions.endTransactionOnce(identity, false, onEnded, onFailure)),
+                onFailure);
+    }
+
+    private void retryInitialization(long startNanos, @Nullable KafkaException error) {
+        failure = error;
+        session.scheduleTask(backoff.nextDelay(), () -> requestEpoch(startNanos));
+    }
+}

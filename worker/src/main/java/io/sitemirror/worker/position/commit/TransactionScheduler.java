@@ -1,0 +1,99 @@
+package io.sitemirror.worker.position.commit;
+
+import io.sitemirror.worker.kafka.TransactionProgress;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Limits the position transactions that a worker has in flight, and tells a stalled coordinator from a slow cluster.
+ * Replacing the IDs of a slow cluster would add transactions to its queues.
+ */
+public final class TransactionScheduler {
+    private static final int MAX_TRANSACTION_COUNT = 32;
+    private static final Duration MIN_PERMIT_TIMEOUT = Duration.ofSeconds(1);
+    private static final int LATENCY_SAMPLE_COUNT = 31;
+
+    /** The longest step, from EndTxn to its marker, has two replicated writes and a fetch. */
+    private static final int LATENCY_FACTOR = 5;
+
+    /** After a longer pause of this thread, responses may be waiting in its sockets. */
+    private static final long MAX_TICK_GAP_NANOS = Duration.ofMillis(350).toNanos();
+
+    /** When each running transaction began. */
+    private final Map<ShardId, Long> startNanosByShard = new HashMap<>();
+
+    private final Set<ShardId> waitingShards = new LinkedHashSet<>();
+    private final Deque<Long> latenciesNanos = new ArrayDeque<>();
+    private final TransactionProgress progress;
+    private final Scheduler clock;
+    private long tickNanos;
+    private long resumeNanos;
+
+    public TransactionScheduler(Scheduler clock) {
+        this.clock = clock;
+        progress = new TransactionProgress(clock);
+        tickNanos = clock.getNanoTime();
+        resumeNanos = tickNanos;
+    }
+
+    public void runTick() {
+        long nowNanos = clock.getNanoTime();
+        if (nowNanos - tickNanos > MAX_TICK_GAP_NANOS) {
+            resumeNanos = nowNanos;
+        }
+        tickNanos = nowNanos;
+    }
+
+    /** Returns whether {@code shard} may begin a transaction. If not, it keeps its position in a FIFO queue. */
+    boolean tryAcquirePermit(ShardId shard) {
+        waitingShards.add(shard);
+        if (startNanosByShard.size() == MAX_TRANSACTION_COUNT) {
+            // Transactions that wait for a failed broker must not delay the other shards.
+            startNanosByShard.values().removeIf(startNanos -> isStalled(startNanos, MIN_PERMIT_TIMEOUT));
+        }
+        if (waitingShards.stream()
+                .limit(MAX_TRANSACTION_COUNT - startNanosByShard.size())
+                .noneMatch(shard::equals)) {
+            return false;
+        }
+        waitingShards.remove(shard);
+        startNanosByShard.put(shard, clock.getNanoTime());
+        return true;
+    }
+
+    /** Releases the permit of {@code shard}, or its position in the queue. */
+    void releasePermit(ShardId shard) {
+        startNanosByShard.remove(shard);
+        waitingShards.remove(shard);
+    }
+
+    /** Records that a transaction coordinator has completed a step that began at {@code startNanos}. */
+    void recordCompletion(long startNanos) {
+        progress.recordCompletion(startNanos);
+        latenciesNanos.add(clock.getNanoTime() - startNanos);
+        if (latenciesNanos.size() > LATENCY_SAMPLE_COUNT) {
+            latenciesNanos.remove();
+        }
+    }
+
+    /** Returns whether no step up to {@code startNanos} has completed for {@code minTimeout}, and far longer than usual. */
+    boolean isStalled(long startNanos, Duration minTimeout) {
+        long stalledNanos = Math.min(progress.getStalledNanos(startNanos), clock.getNanoTime() - resumeNanos);
+        return stalledNanos >= minTimeout.toNanos() && stalledNanos >= LATENCY_FACTOR * getMedianLatencyNanos();
+    }
+
+    private long getMedianLatencyNanos() {
+        return latenciesNanos.stream()
+                .sorted()
+                .skip(latenciesNanos.size() / 2)
+                .findFirst()
+                .orElse(0L);
+    }
+}

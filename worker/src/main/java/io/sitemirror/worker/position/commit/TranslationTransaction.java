@@ -1,0 +1,285 @@
+package io.sitemirror.worker.position.commit;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
+import io.sitemirror.worker.position.session.ShardContext;
+import io.sitemirror.worker.position.session.ShardSession;
+import io.sitemirror.worker.position.session.WriteDelay;
+import io.sitemirror.worker.position.state.PositionState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transaction of a shard. It writes only to the shard's partition of {@code __consumer_offsets}, and only the
+ * marker there decides its outcome.
+ *
+ * <pre>
+ * Beginning -> Sending -> Reading -> StoringClamped -> Ending -> Finished
+ * Reading -> Ending       it aborts
+ * any step -> Finished    it is abandoned after a failure or a stall
+ * </pre>
+ */
+final class TranslationTransaction {
+    /** An acknowledged commit that a caught-up reader has not seen by then was lost in a truncation. */
+    private static final long READ_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A late unclamped value only costs repeats, so an unavailable partition must not delay the other groups. */
+    private static final Duration MIN_CLAMPED_TIMEOUT = Duration.ofMillis(400);
+
+    private sealed interface Step {}
+
+    /** Waits for AddOffsetsToTxn. */
+    private record Beginning(long startNanos) implements Step {}
+
+    /** Waits for the TxnOffsetCommit responses. */
+    private record Sending(CommitPipeline pipeline) implements Step {}
+
+    /** Waits until the reader has seen the offsets, and thus every claim, commit and member that precedes them. */
+    private record Reading(long startNanos, Deque<Write> unreadWrites) implements Step {}
+
+    /** Waits until the unclamped values are durable. */
+    private record StoringClamped(long revision) implements Step {}
+
+    /** Waits for the EndTxn response and the marker. */
+    private record Ending(long startNanos, boolean responseReceived, boolean markerRead) implements Step {}
+
+    private record Finished() implements Step {}
+
+    private final List<Write> acceptedWrites = new ArrayList<>();
+    private final List<PositionState> clampedPositions = new ArrayList<>();
+    private final CommitContext context;
+    private final ShardSession session;
+    private final ShardProducer producer;
+    private final ProducerIdentity identity;
+    private final CommitRequests requests;
+    private final long startOffset;
+    private final long startNanos;
+
+    /** The writes whose result the planner has not been told. */
+    private List<Write> unresolvedWrites;
+
+    private Step step;
+    private long openNanos = -1;
+    private boolean complete;
+    private @Nullable KafkaException failure;
+
+    TranslationTransaction(CommitContext context, ShardProducer producer, List<Write> writes) {
+        this.context = context;
+        this.producer = producer;
+        session = context.session();
+        identity = Objects.requireNonNull(producer.findIdentity());
+        requests = new CommitRequests(writes);
+        unresolvedWrites = writes;
+        startOffset = context.reader().getReadPosition().offset();
+        startNanos = session.getNanoTime();
+        step = new Beginning(startNanos);
+    }
+
+    void beginTransaction() {
+        ShardContext io = session.getContext();
+        io.commitScheduler().execute(() -> io.commitWriter().refreshCoordinator(session.getControlGroup()));
+        io.transactions()
+                .addOffsets(
+                        identity,
+                        session.getControlGroup(),
+                        session.guardTask(this::sendOffsets),
+                        session.guardCallback(this::abandonTransaction));
+    }
+
+    /** Takes the next step if what it waits for was read or stored. */
+    void advanceStep() {
+        if (step instanceof Reading reading) {
+            Set<PositionState> readPositions = context.reader().getOpenPositions(identity.producerId());
+            Deque<Write> unreadWrites = reading.unreadWrites();
+            while (!unreadWrites.isEmpty()
+                    && readPositions.contains(unreadWrites.getFirst().position())) {
+                unreadWrites.removeFirst();
+            }
+            if (unreadWrites.isEmpty()) {
+                decideOutcome();
+            } else if (context.reader().getCaughtUpNanos() > reading.startNanos() + READ_TIMEOUT_NANOS) {
+                abandonTransaction(new KafkaException("The log lacks offsets that the coordinator has acknowledged"));
+            }
+        }
+        if (step instanceof StoringClamped storing) {
+            WriteDelay delay = context.clampedStore().findDelay();
+            if (delay == null
+                    || context.clampedStore().isDurable(storing.revision())
+                    || context.scheduler().isStalled(delay.startNanos(), MIN_CLAMPED_TIMEOUT)) {
+                endTransaction(isStillValid());
+            }
+        }
+    }
+
+    /** Abandons the transaction if its coordinator has stalled. Another ID would not speed up the other steps. */
+    void checkCoordinator() {
+        if ((step instanceof Beginning beginning && context.producers().isStalled(beginning.startNanos()))
+                || (step instanceof Ending ending && context.producers().isStalled(ending.startNanos()))) {
+            context.producers().replaceProducer(producer);
+            abandonTransaction(new TimeoutException("A transaction of " + identity.transactionalId() + " has stalled"));
+        }
+    }
+
+    /** Returns whether {@code batch} is part of this transaction. A coordinator that aborts it raises the epoch. */
+    boolean includesBatch(LogBatch batch) {
+        return !isFinished()
+                && (batch.isWrittenBy(identity)
+                        || (batch.kind() == LogBatch.Kind.ABORT_MARKER && batch.fencesProducer(identity)));
+    }
+
+    /** Takes the outcome from a marker that ended this transaction's records. */
+    void applyMarker(LogBatch marker) {
+        if (step instanceof Ending ending) {
+            resolveWrites(marker.kind() == LogBatch.Kind.COMMIT_MARKER);
+            updateEnding(new Ending(ending.startNanos(), ending.responseReceived(), true));
+        } else {
+            abandonTransaction(new KafkaException("The marker at offset " + marker.baseOffset() + " precedes EndTxn"));
+        }
+    }
+
+    boolean isFinished() {
+        return step instanceof Finished;
+    }
+
+    /** Returns whether every write was committed or rejected. */
+    boolean isComplete() {
+        return complete;
+    }
+
+    @Nullable
+    KafkaException getFailure() {
+        return failure;
+    }
+
+    List<Write> getUnresolvedWrites() {
+        return unresolvedWrites;
+    }
+
+    /** Sends no further commits. */
+    void cancelRequests() {
+        if (step instanceof Sending sending) {
+            sending.pipeline().cancelRequests();
+        }
+    }
+
+    private void sendOffsets() {
+        if (step instanceof Beginning beginning) {
+            context.scheduler().recordCompletion(beginning.startNanos());
+            CommitPipeline pipeline = new CommitPipeline(
+                    session, identity, requests.createRequests(), this::applyResults, this::abandonTransaction);
+            step = new Sending(pipeline);
+            pipeline.startRequests();
+        }
+    }
+
+    private void applyResults(List<Map<TopicPartition, KafkaException>> rejectionsByRequest) {
+        if (!(step instanceof Sending)) {
+            return;
+        }
+        requests.applyResults(rejectionsByRequest, acceptedWrites::add, context.planner()::rejectWrite);
+        List<PositionState> unsentPositions = requests.getUnsentPositions();
+        if (!unsentPositions.isEmpty()) {
+            context.state().positionsToTranslate.prependAll(unsentPositions);
+        }
+        unresolvedWrites = acceptedWrites;
+        step = new Reading(session.getNanoTime(), new ArrayDeque<>(acceptedWrites));
+        advanceStep();
+    }
+
+    private void decideOutcome() {
+        // A commit marker would also commit what an earlier transaction or a delayed request has left open.
+        LogBatch firstBatch = context.reader().findOpenTranslation(identity.producerId());
+        if (firstBatch == null
+                || firstBatch.baseOffset() < startOffset
+                || !firstBatch.isWrittenBy(identity)
+                || !isStillValid()) {
+            endTransaction(false);
+            return;
+        }
+        for (Write write : acceptedWrites) {
+            OriginPosition unclamped = write.getUnclamped();
+            if (unclamped != null) {
+                clampedPositions.add(write.position());
+                context.clampedStore()
+                        .putValue(write.position(), unclamped, write.local().offset());
+            }
+        }
+        if (clampedPositions.isEmpty()) {
+            endTransaction(true);
+        } else {
+            context.clampedStore().sendChanges();
+            step = new StoringClamped(context.clampedStore().getRevision());
+        }
+    }
+
+    private boolean isStillValid() {
+        return acceptedWrites.stream().allMatch(context.planner()::isStillValid);
+    }
+
+    private void endTransaction(boolean commit) {
+        openNanos = session.getNanoTime() - startNanos;
+        boolean empty = context.reader().findOpenTranslation(identity.producerId()) == null;
+        complete = empty && acceptedWrites.isEmpty();
+        step = new Ending(session.getNanoTime(), false, empty);
+        Runnable onResponse = () -> {
+            if (step instanceof Ending ending) {
+                updateEnding(new Ending(ending.startNanos(), true, ending.markerRead()));
+            }
+        };
+        session.getContext()
+                .transactions()
+                .endTransactionOnce(
+                        identity,
+                        commit,
+                        session.guardTask(onResponse),
+                        session.guardCallback(this::abandonTransaction));
+    }
+
+    private void updateEnding(Ending ending) {
+        step = ending;
+        if (ending.responseReceived() && ending.markerRead()) {
+            step = new Finished();
+            context.scheduler().recordCompletion(ending.startNanos());
+            context.producers().recordTransaction(openNanos, true);
+        }
+    }
+
+    private void abandonTransaction(KafkaException cause) {
+        if (isFinished()) {
+            return;
+        }
+        cancelRequests();
+        step = new Finished();
+        failure = cause;
+        context.producers().recordTransaction(openNanos < 0 ? session.getNanoTime() - startNanos : openNanos, false);
+        producer.renewEpoch();
+        resolveWrites(false);
+        context.reader().getOpenPositions(identity.producerId()).forEach(context.state()::requestRewrite);
+    }
+
+    private void resolveWrites(boolean committed) {
+        for (Write write : unresolvedWrites) {
+            if (committed) {
+                context.planner().confirmWrite(write);
+                context.onTranslated().accept(write.checkpoint());
+            } else {
+                context.planner().retryWrite(write);
+            }
+        }
+        complete |= committed && requests.getUnsentPositions().isEmpty();
+        unresolvedWrites = List.of();
+        clampedPositions.forEach(context.clampedStore()::restoreValue);
+    }
+}

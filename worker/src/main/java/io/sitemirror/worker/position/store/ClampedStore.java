@@ -1,0 +1,92 @@
+package io.sitemirror.worker.position.store;
+
+import com.google.protobuf.ByteString;
+import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.position.session.ShardSession;
+import io.sitemirror.worker.position.session.WriteDelay;
+import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.ShardState;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the shard's partition of {@link ClampedPosition#TOPIC} equal to the unclamped values of its state. */
+public final class ClampedStore {
+    private final ShardState state;
+    private final FencedPartition partition;
+    private boolean loaded;
+
+    /** {@code onStored} runs when a write has become durable. */
+    public ClampedStore(ShardSession session, ShardState state, Runnable onStored) {
+        this.state = state;
+        ByteString claimKey = ByteString.copyFrom(ClampedPosition.encodeKey(
+                session.getControlGroup(), session.getShard().getOffsetsPartition()));
+        partition = new FencedPartition(
+                session, session.getShard().getClampedPartition(), claimKey, content -> {}, onStored);
+    }
+
+    public void startLoading() {
+        partition.acquireClaim();
+    }
+
+    /** Returns whether the former owners' values have been compared with the state. */
+    public boolean isLoaded() {
+        return loaded;
+    }
+
+    /** Writes the changes of the state, which must have been replayed. */
+    public void storeChanges() {
+        List<PositionState> changedPositions = state.clampedPositionsToStore.drain();
+        if (!loaded && partition.isClaimed()) {
+            loaded = true;
+            changedPositions = state.groups.values().stream()
+                    .flatMap(group -> group.positions.values().stream())
+                    .filter(position -> position.unclamped != null)
+                    .toList();
+            Set<ByteString> keys =
+                    changedPositions.stream().map(ClampedStore::encodeKey).collect(Collectors.toSet());
+            partition.deleteKeys(key -> !keys.contains(key));
+        }
+        changedPositions.forEach(this::restoreValue);
+        sendChanges();
+    }
+
+    /** Sets the value of a translation that is about to be committed, until {@link #restoreValue}. */
+    public void putValue(PositionState position, @Nullable OriginPosition unclamped, long committedOffset) {
+        if (loaded) {
+            partition.putValue(
+                    encodeKey(position),
+                    unclamped == null
+                            ? null
+                            : ByteString.copyFrom(new ClampedPosition(unclamped, committedOffset).encodeValue()));
+        }
+    }
+
+    /** Sets the value that the state has. */
+    public void restoreValue(PositionState position) {
+        putValue(position, position.unclamped, position.committedOffset);
+    }
+
+    public void sendChanges() {
+        partition.sendChanges();
+    }
+
+    public long getRevision() {
+        return partition.getRevision();
+    }
+
+    public boolean isDurable(long revision) {
+        return partition.isDurable(revision);
+    }
+
+    @Nullable
+    public WriteDelay findDelay() {
+        return partition.findDelay();
+    }
+
+    private static ByteString encodeKey(PositionState position) {
+        return ByteString.copyFrom(ClampedPosition.encodeKey(position.group.name, position.partition));
+    }
+}

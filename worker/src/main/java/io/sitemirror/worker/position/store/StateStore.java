@@ -1,0 +1,178 @@
+package io.sitemirror.worker.position.store;
+
+import io.sitemirror.worker.position.session.ShardClaim;
+import io.sitemirror.worker.position.session.ShardSession;
+import io.sitemirror.worker.position.session.WriteDelay;
+import io.sitemirror.worker.position.state.ShardState;
+import io.sitemirror.worker.proto.StoredShardProgress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads a shard's state, and stores its changes outside the transactions.
+ *
+ * <p>Invariant: every stored record reflects {@code __consumer_offsets} at least up to the stored read offset, because
+ * the progress record is written last.
+ */
+public final class StateStore {
+    /** Bounds the replay at a takeover. */
+    private static final long SNAPSHOT_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** No committed offset represents a clamped checkpoint, so it would be lost with its source. */
+    private static final long CLAMPED_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** Bounds the replay of commits that changed no state. */
+    private static final long PROGRESS_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /** Half of Kafka's default {@code delete.retention.ms}, after which a reader may miss tombstones. */
+    private static final long MAX_PROGRESS_AGE_MS = Duration.ofHours(12).toMillis();
+
+    private record Snapshot(long stateRevision, long clampedRevision, Runnable onDurable) {}
+
+    private final ShardSession session;
+    private final ShardClaim claim;
+    private final ShardState state;
+    private final FencedPartition partition;
+    private final ClampedStore clampedStore;
+    private @Nullable Snapshot pendingSnapshot;
+    private StoredShardProgress durableProgress = StoredShardProgress.getDefaultInstance();
+    private long snapshotNanos;
+    private long clampedRevision;
+    private boolean legacyRecordsDeleted;
+
+    /**
+     * Creates a store.
+     *
+     * @param onLoaded receives the progress, and the producer IDs of former owners
+     * @param onStored runs when a write that others may wait for has become durable
+     */
+    public StateStore(
+            ShardSession session,
+            ShardClaim claim,
+            ShardState state,
+            ClampedStore clampedStore,
+            BiConsumer<StoredShardProgress, Set<Long>> onLoaded,
+            Runnable onStored) {
+        this.session = session;
+        this.claim = claim;
+        this.state = state;
+        this.clampedStore = clampedStore;
+        partition = new FencedPartition(
+                session,
+                session.getShard().getStatePartition(),
+                StateRecords.CLAIM_KEY,
+                content -> restoreState(content, onLoaded),
+                onStored);
+    }
+
+    public void startLoading() {
+        partition.acquireClaim();
+    }
+
+    /** Starts a snapshot if one is due or {@code progressChanged}. Runs {@code onAwaited} after a required one. */
+    public void storeChanges(boolean progressChanged, Supplier<StoredShardProgress> progress, Runnable onAwaited) {
+        clampedStore.storeChanges();
+        if (pendingSnapshot != null) {
+            if (!partition.isDurable(pendingSnapshot.stateRevision())
+                    || !clampedStore.isDurable(pendingSnapshot.clampedRevision())) {
+                return;
+            }
+            pendingSnapshot.onDurable().run();
+            pendingSnapshot = null;
+        }
+        if (!legacyRecordsDeleted && partition.isDurable() && !session.hasLegacyWorkers()) {
+            legacyRecordsDeleted = true;
+            partition.deleteKeys(StateRecords::isLegacyKey);
+            partition.sendChanges();
+        }
+        if (!partition.isDurable() || !clampedStore.isLoaded() || !(progressChanged || isSnapshotDue())) {
+            return;
+        }
+
+        StateRecords.putProducerIds(partition, claim.getPublishedProducerIds());
+        boolean required = state.isStoreRequired();
+        StoredShardProgress snapshotProgress = progress.get();
+        Runnable completionTask = state.takeStoreCompletionTask();
+        StateCodec.drainChanges(state, snapshotProgress).forEach(record -> StateRecords.putRecord(partition, record));
+        partition.sendChanges();
+        snapshotNanos = session.getNanoTime();
+        clampedRevision = clampedStore.getRevision();
+        pendingSnapshot = new Snapshot(partition.getRevision(), clampedRevision, () -> {
+            durableProgress = snapshotProgress;
+            completionTask.run();
+            if (required) {
+                onAwaited.run();
+            }
+        });
+    }
+
+    /** Returns the progress of the last snapshot that this owner has completed. */
+    public StoredShardProgress getDurableProgress() {
+        return durableProgress;
+    }
+
+    @Nullable
+    public WriteDelay findDelay() {
+        return partition.findDelay();
+    }
+
+    private boolean isSnapshotDue() {
+        long elapsedNanos = session.getNanoTime() - snapshotNanos;
+        return state.isStoreRequired()
+                || (elapsedNanos >= CLAMPED_INTERVAL_NANOS && clampedStore.getRevision() != clampedRevision)
+                || (elapsedNanos >= SNAPSHOT_INTERVAL_NANOS && state.hasUnstoredChanges())
+                || elapsedNanos >= PROGRESS_INTERVAL_NANOS;
+    }
+
+    private void restoreState(FencedPartition.Content content, BiConsumer<StoredShardProgress, Set<Long>> onLoaded) {
+        StoredShardProgress progress;
+        try {
+            progress = StateCodec.restoreState(StateRecords.selectRecords(content), state);
+        } catch (IOException e) {
+            session.fail(new KafkaException(
+                    "Cannot decode " + session.getShard().getStatePartition() + ": " + e.getMessage(), e));
+            return;
+        }
+        if (StateRecords.isLegacyState(content)) {
+            StateRecords.copyLegacyRecords(content, partition);
+        }
+        Set<Long> producerIds = new LinkedHashSet<>(content.transactionalProducerIds());
+        if (progress.hasStandbyProducerId()) {
+            producerIds.add(progress.getStandbyProducerId());
+        }
+        if (progress.hasProducerId()) {
+            producerIds.add(progress.getProducerId());
+        }
+        producerIds.addAll(StateRecords.readProducerIds(content));
+        validateProgress(progress, validProgress -> onLoaded.accept(validProgress, producerIds));
+    }
+
+    private void validateProgress(StoredShardProgress progress, Consumer<StoredShardProgress> onValid) {
+        if (progress.getReadOffset() == 0) {
+            onValid.accept(progress);
+            return;
+        }
+        session.findOffsetsEpochEnd(progress.getReadLeaderEpoch(), epochEnd -> {
+            boolean truncated = epochEnd.leaderEpoch() != progress.getReadLeaderEpoch()
+                    || epochEnd.offset() < progress.getReadOffset();
+            long ageMs = session.getContext().scheduler().getCurrentTimeMillis() - progress.getTimeMs();
+            if (truncated || ageMs > MAX_PROGRESS_AGE_MS) {
+                state.discardBrokerState();
+                long knownEndOffset = Math.max(0, Math.min(epochEnd.offset(), progress.getReadOffset()));
+                onValid.accept(progress.toBuilder()
+                        .setReadOffset(knownEndOffset)
+                        .setResumeOffset(0)
+                        .build());
+            } else {
+                onValid.accept(progress);
+            }
+        });
+    }
+}

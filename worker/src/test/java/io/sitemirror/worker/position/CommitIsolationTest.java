@@ -1,0 +1,171 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.testing.SimulatedBrokers;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A position depends on its partition of {@code __consumer_offsets}, and on little else. */
+class CommitIsolationTest extends CommitScenario {
+    @ParameterizedTest
+    @ValueSource(strings = {ShardId.STATE_TOPIC, ClampedPosition.TOPIC})
+    void advancesWhileAnotherPartitionOfTheShardHasNoLeader(String topic) {
+        north.setEndOffset("harbor", 2_000);
+        north.commitPosition(GROUP, "harbor", 1_500);
+        mesh.advanceSeconds(2);
+        east.coordinator.getLog(topic, GROUP).setHealth(SimulatedLog.Health.LEADERLESS);
+
+        for (int position = 110; position < 200; position += 10) {
+            north.commitPosition(GROUP, "harbor", 1_500 + position);
+            commitAndWait(north, position);
+            assertPositions(position, position, position);
+        }
+    }
+
+    @Test
+    void translatesARewindOnlyOnceItIsStored() {
+        SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        stateLog.setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
+        commitAndWait(north, 20);
+        mesh.advanceSeconds(4);
+        assertPositions(20, 100, 20);
+        assertThat(east.getStatus("north")).anyMatch(status -> status.ageMs() > 4_000);
+
+        stateLog.setHealth(SimulatedLog.Health.WRITABLE);
+        mesh.advanceSeconds(1);
+
+        assertPositions(20, 20, 20);
+    }
+
+    @Test
+    void storesAdvancesOnlyInPeriodicSnapshots() {
+        SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        long startOffset = stateLog.getEndOffset();
+
+        IntStream.range(101, 116).forEach(position -> commitAndWait(north, position));
+
+        assertThat(stateLog.getBatches(startOffset, 100)).hasSizeBetween(2, 4);
+    }
+
+    @Test
+    void exportsWhileNoTransactionCompletes() {
+        east.dropMarkers((transactionalId, partition) -> true);
+        for (int position = 110; position < 300; position += 10) {
+            east.commitPosition(GROUP, "east", position);
+            commitAndWait(north, position);
+            assertThat(north.fetchPosition(GROUP, "east")).isEqualTo(position);
+        }
+    }
+
+    @Test
+    void replacesOneStalledIdAfterAnotherWithoutAReload() {
+        List<PositionShard> shards = getRunningShards(east);
+        Set<String> stalledIds = new HashSet<>();
+        for (int position = 110; position < 160; position += 10) {
+            int stalledCount = stalledIds.size();
+            east.dropMarkers((transactionalId, partition) ->
+                    stalledIds.size() == stalledCount && stalledIds.add(transactionalId));
+            commitAndWait(north, position - 1);
+            commitAndWait(north, position);
+            assertPositions(position, position, position);
+        }
+
+        assertThat(stalledIds).hasSize(5);
+        assertThat(shards).allMatch(PositionShard::isRunning);
+    }
+
+    @Test
+    void stopsReplacingIdsOnceItHasMeasuredASlowCluster() {
+        east.cluster.setReplicationDelay(Duration.ofSeconds(1));
+        IntStream.range(101, 200).forEach(position -> commitAndWait(north, position));
+        List<String> markerIds = recordMarkerIds(east);
+
+        IntStream.range(200, 231).forEach(position -> commitAndWait(north, position));
+
+        assertThat(markerIds).hasSizeGreaterThan(5).containsOnly(markerIds.get(0));
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isGreaterThan(224);
+    }
+
+    @Test
+    void takesOverWithoutATransaction() {
+        List<String> markerIds = recordMarkerIds(east);
+
+        restartWorkers(east);
+
+        assertThat(getRunningShards(east)).isNotEmpty();
+        assertThat(markerIds).isEmpty();
+    }
+
+    @Test
+    void advancesThroughTheFailureOfEachBrokerWithoutAReplicaOfItsOffsets() {
+        SimulatedBrokers brokers = east.cluster.getBrokers();
+        brokers.setBrokerCount(12);
+        List<Integer> replicas = brokers.getReplicas(east.coordinator.getPartition(GroupRecord.TOPIC, GROUP));
+        int position = 100;
+        for (int brokerId = 0; brokerId < 12; brokerId++) {
+            if (!replicas.contains(brokerId)) {
+                brokers.failBroker(brokerId, Duration.ofSeconds(9));
+                for (int count = 0; count < 5; count++) {
+                    commitAndWait(north, ++position);
+                    assertPositions(position, position, position);
+                }
+                brokers.restoreBrokers();
+            }
+        }
+    }
+
+    @Test
+    void transactionOfDeadWorkersExpiresWithinTwoSeconds() {
+        east.coordinator.beforeTranslation = east::killWorkers;
+        north.commitPosition(GROUP, ORIGIN, 110);
+        mesh.advanceSeconds(1);
+        assertThat(east.coordinator.isStable(GROUP)).isFalse();
+
+        mesh.simulation.advanceTime(Duration.ofMillis(1_500));
+
+        assertThat(east.coordinator.isStable(GROUP)).isTrue();
+    }
+
+    @Test
+    void namesTheMissingReplicasAndTheGroupCountOfAnUnwritablePartition() {
+        east.cluster.getBrokers().setBrokerCount(3);
+        east.cluster.getBrokers().failBroker(2, Duration.ZERO);
+        SimulatedLog log = east.coordinator.getLog(GroupRecord.TOPIC, GROUP);
+        log.setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
+        commitAndWait(north, 110);
+        mesh.advanceSeconds(30);
+
+        assertThat(east.workers)
+                .flatMap(worker -> worker.problems.getProblems())
+                .singleElement()
+                .satisfies(problem -> {
+                    assertThat(problem.cause()).contains("of 1 groups", "2 of 3 replicas in sync");
+                    assertThat(problem.fix()).contains("brokers [2]", "min.insync.replicas");
+                });
+        mesh.advanceSeconds(60);
+        assertThat(east.getProblemKinds()).containsExactly("position_shard_unavailable");
+
+        log.setHealth(SimulatedLog.Health.WRITABLE);
+        mesh.advanceSeconds(2);
+        assertPositions(110, 110, 110);
+        assertThat(east.getProblemKinds()).isEmpty();
+    }
+
+    private static List<String> recordMarkerIds(SimulatedSite site) {
+        List<String> markerIds = new ArrayList<>();
+        site.dropMarkers((transactionalId, partition) -> !markerIds.add(transactionalId));
+        return markerIds;
+    }
+}
