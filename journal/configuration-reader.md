@@ -22,3 +22,21 @@ configuration. The other two, an empty file and one inside a Markdown fence, are
 **Reloading.** A worker reloads when two polls 400 ms apart see the same new size and modification time, because a
 half-written file can be valid YAML that lacks its `links` or `exclude` section. Polling works for symlink swaps of
 Kubernetes ConfigMaps, which a watch on the file misses.
+
+## Valid YAML that means something else
+
+One extra space joins two list elements into the pattern `audit - salaries`, and a file that is cut off after `exclude:` excludes nothing.
+Both exported an excluded topic in a0effeb.
+
+| Option | Outcome |
+|---|---|
+| Warn if a pattern matches no existing topic | An exclusion rightly precedes its topic, and a warning does not stop the leak. |
+| Test whether the pattern's language contains a legal name | Automaton libraries lack Java's lookarounds, and one valid alternative would hide an invalid one. |
+| **Remove the regular expression's syntax, and refuse any remaining illegal character** | Also finds `a;b`, `/pii/` and typographic quotes. It does not look inside character classes. |
+
+Group IDs can contain any character, so their patterns only need quotes around spaces and commas.
+
+A cut between two elements is undetectable, so a reload that may export more waits 10 s. Comparing the patterns' text is conservative:
+a harmless rewrite also waits. A worker that starts during the write is not protected.
+
+SnakeYAML's problem text quotes aliases, tags and escapes. Errors now use only their own words, selected by a phrase of that text.

@@ -56,28 +56,34 @@ final class ConfigBinder {
         return (MirrorConfig) bindRecord(root, MirrorConfig.class);
     }
 
-    private Object bindValue(ConfigNode node, Type type, boolean siteReference) {
+    private Object bindValue(ConfigNode node, Type type, Setting setting) {
         if (type instanceof ParameterizedType collectionType) {
             Type[] arguments = collectionType.getActualTypeArguments();
             if (collectionType.getRawType().equals(List.class)) {
                 node.rejectListWithoutBrackets();
                 return node.getElements().stream()
-                        .map(element -> bindValue(element, arguments[0], siteReference))
+                        .map(element -> bindValue(element, arguments[0], setting))
                         .toList();
             }
             Map<Object, Object> map = new LinkedHashMap<>();
             node.getEntries(UnaryOperator.identity())
                     .forEach((key, value) -> map.put(
                             value.convert(() -> parseScalar(key, arguments[0])),
-                            bindValue(value, arguments[1], false)));
+                            bindValue(value, arguments[1], setting)));
             return Collections.unmodifiableMap(map);
         }
         if (!scalarParsers.containsKey(type)) {
             return bindRecord(node, (Class<?>) type);
         }
+        if (type.equals(NamePattern.class)) {
+            node.rejectMalformedPattern();
+        }
         return node.convert(() -> {
             String text = placeholders.expand(node.getText().strip());
-            return siteReference ? MirrorConfig.findSite(text, siteNames) : parseScalar(text, type);
+            if (setting.topicPattern()) {
+                TopicPatterns.validatePattern(text);
+            }
+            return setting.siteReference() ? MirrorConfig.findSite(text, siteNames) : parseScalar(text, type);
         });
     }
 
@@ -94,6 +100,14 @@ final class ConfigBinder {
             knownKeys.addAll(KafkaProperties.getNames());
         }
         entries.forEach((key, value) -> {
+            if (value.isMissing() && !knownKeys.contains(key)) {
+                // Inside braces, the part of an unquoted secret that follows a comma becomes such a key.
+                throw new ConfigNode(value.node(), node.file(), value.lineNumber(), node.keyPath())
+                        .createError("unknown key without a value; a value with a comma needs quotes");
+            }
+            if (value.isMissing() && !KafkaProperties.getNames().contains(key)) {
+                throw value.createError("the key has no value; set one, or remove the key to use its default");
+            }
             if (!knownKeys.contains(key)) {
                 throw value.createError("unknown key '" + key + "'" + Suggestions.suggest(key, knownKeys));
             }
@@ -128,7 +142,7 @@ final class ConfigBinder {
                     parent.lineNumber(),
                     key);
         }
-        return value.isNull() ? null : bindValue(value, component.getGenericType(), setting.siteReference());
+        return value.isNull() ? null : bindValue(value, component.getGenericType(), setting);
     }
 
     /** Other sites' values stay unexpanded, because their secrets and plugin classes do not exist at the local site. */
@@ -144,6 +158,10 @@ final class ConfigBinder {
             String text = node.getElements().stream().map(ConfigNode::getText).collect(Collectors.joining(","));
             properties.put(name, localSite ? node.convert(() -> expandProperty(name, text)) : text);
         });
+        ConfigNode protocol = propertyNodes.get("security.protocol");
+        if (localSite && protocol != null && KafkaProperties.lacksLoginModule(properties)) {
+            throw protocol.createError("SASL needs the key 'sasl.jaas.config'");
+        }
         return Collections.unmodifiableMap(properties);
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
@@ -17,13 +18,24 @@ import org.yaml.snakeyaml.nodes.Tag;
 /** A YAML value with the location that error messages name. */
 record ConfigNode(Node node, Path file, int lineNumber, String keyPath) {
     private static final Pattern LIST_SEPARATOR = Pattern.compile(",(?!\\d*})");
+    private static final Pattern SPACE_OR_TYPOGRAPHIC_QUOTE = Pattern.compile("[\\s\\p{Pi}\\p{Pf}]");
 
     boolean isNull() {
         return node.getTag().equals(Tag.NULL);
     }
 
+    /** Returns whether nothing follows the key, as in a truncated file. */
+    boolean isMissing() {
+        return isNull()
+                && node instanceof ScalarNode scalar
+                && scalar.getValue().isEmpty();
+    }
+
     String getText() {
         if (node instanceof ScalarNode scalar) {
+            if (!node.getTag().startsWith(Tag.PREFIX) || (node.getAnchor() != null && isMissing())) {
+                throw createError("a value that starts with ! or & needs quotes");
+            }
             return scalar.getValue();
         }
         throw createError("expected a single value, found a " + node.getNodeId());
@@ -43,6 +55,24 @@ record ConfigNode(Node node, Path file, int lineNumber, String keyPath) {
         if (node instanceof ScalarNode scalar
                 && LIST_SEPARATOR.matcher(scalar.getValue()).find()) {
             throw createError("expected a list in brackets, such as [a, b], or ['a,b'] for one value with a comma");
+        }
+    }
+
+    /** Refuses a pattern that is empty, or that YAML has joined from what were meant as several. */
+    void rejectMalformedPattern() {
+        String text = getText().strip();
+        if (text.isEmpty()) {
+            throw createError("expected a pattern, found no value");
+        }
+        boolean quoted = node instanceof ScalarNode scalar
+                && (scalar.getScalarStyle() == DumperOptions.ScalarStyle.SINGLE_QUOTED
+                        || scalar.getScalarStyle() == DumperOptions.ScalarStyle.DOUBLE_QUOTED);
+        if (!quoted
+                && (LIST_SEPARATOR.matcher(text).find()
+                        || SPACE_OR_TYPOGRAPHIC_QUOTE.matcher(text).find())) {
+            throw createError(
+                    "'" + text
+                            + "' is one pattern; write a list as [a, b], or as one '- a' per line with equal indentation, and put a pattern with a space or comma in straight quotes");
         }
     }
 

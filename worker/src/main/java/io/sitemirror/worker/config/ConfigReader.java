@@ -8,6 +8,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -23,6 +24,22 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 public final class ConfigReader {
     private static final int MAX_CHARACTERS = 1 << 20;
     private static final Pattern COMMENT_START = Pattern.compile("(^|\\s)#");
+
+    /** Causes by a phrase of the parser's message, whose other words can be part of a secret. The first applies. */
+    private static final List<Map.Entry<String, String>> CAUSES = List.of(
+            Map.entry("(TAB)' that", "found a tab; indent with spaces"),
+            Map.entry("alias", "undefined alias; a value that starts with * needs quotes, and a pattern needs .*"),
+            Map.entry("anchor", "a value that starts with & needs quotes"),
+            Map.entry(" tag", "a value that starts with ! needs quotes"),
+            Map.entry("block scalar", "a value that starts with | or > needs quotes"),
+            Map.entry("cannot start any token", "a value that starts with this character needs quotes"),
+            Map.entry("escape", "unknown escape sequence; put a value with a backslash in single quotes"),
+            Map.entry("quoted scalar", "a closing quote is missing"),
+            Map.entry("flow mapping", "expected ',' or '}'"),
+            Map.entry("flow sequence", "expected ',' or ']'"),
+            Map.entry("simple key", "expected ': ' (colon and space) after a key"),
+            Map.entry("mapping values", "unexpected ': '; correct the indentation, or put the value in quotes"),
+            Map.entry("single document", "expected one document, found another"));
 
     private ConfigReader() {}
 
@@ -91,9 +108,17 @@ public final class ConfigReader {
                             file,
                             e.getProblemMark().getLine() + 1,
                             e.getProblemMark().getColumn() + 1,
-                            e.getProblem()));
+                            describeProblem(e.getContext() + ": " + e.getProblem())));
         } catch (YAMLException e) {
             throw new InvalidConfigException(file + ": invalid YAML: " + e.getMessage());
         }
+    }
+
+    private static String describeProblem(String problem) {
+        return CAUSES.stream()
+                .filter(cause -> problem.contains(cause.getKey()))
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse("unexpected text; check the indentation, brackets and quotes");
     }
 }

@@ -4,10 +4,16 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.io.File;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Applies changes of the configuration file to a running worker. An invalid file changes nothing. */
 public final class ConfigReloader {
+    private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
+
     private record FileVersion(long modificationTimeMs, long size) {}
 
     private final Path file;
@@ -16,9 +22,22 @@ public final class ConfigReloader {
     private final MirrorConfig initialConfig;
     private final ProblemRegistry problems;
     private FileVersion observedVersion = new FileVersion(-1, -1);
-    private FileVersion appliedVersion = observedVersion;
+    private boolean parsed;
+    private final LongSupplier nanoClock;
+    private long changeNanos;
+    private @Nullable MirrorConfig pendingConfig;
 
     public ConfigReloader(Path file, String site, ObservableValue<MirrorConfig> config, ProblemRegistry problems) {
+        this(file, site, config, problems, System::nanoTime);
+    }
+
+    ConfigReloader(
+            Path file,
+            String site,
+            ObservableValue<MirrorConfig> config,
+            ProblemRegistry problems,
+            LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.file = file;
         this.site = site;
         this.config = config;
@@ -30,11 +49,41 @@ public final class ConfigReloader {
     public void pollFile() {
         File polledFile = file.toFile();
         FileVersion version = new FileVersion(polledFile.lastModified(), polledFile.length());
-        if (version.equals(observedVersion) && !version.equals(appliedVersion)) {
-            appliedVersion = version;
+        if (!version.equals(observedVersion)) {
+            observedVersion = version;
+            changeNanos = nanoClock.getAsLong();
+            pendingConfig = null;
+            parsed = false;
+        } else if (!parsed) {
+            parsed = true;
             reload();
         }
-        observedVersion = version;
+        if (pendingConfig != null
+                && (isSafeIfTruncated(pendingConfig, config.get())
+                        || nanoClock.getAsLong() - changeNanos >= SETTLING_TIME.toNanos())) {
+            config.set(pendingConfig);
+            pendingConfig = null;
+        }
+    }
+
+    /** A partly written file can be valid. Returns whether it exports nothing more, and keeps overrides and budgets. */
+    private static boolean isSafeIfTruncated(MirrorConfig next, MirrorConfig current) {
+        return next.topics().isSubsetOf(current.topics())
+                && next.groups().isSubsetOf(current.groups())
+                && isSubset(next.flows(), current.flows())
+                && current.sites().keySet().containsAll(next.sites().keySet())
+                && next.topics().overrides().equals(current.topics().overrides())
+                && next.links().keySet().containsAll(current.links().keySet());
+    }
+
+    private static boolean isSubset(@Nullable List<FlowConfig> flows, @Nullable List<FlowConfig> otherFlows) {
+        return otherFlows == null
+                || (flows != null
+                        && flows.stream()
+                                .allMatch(flow -> otherFlows.stream()
+                                        .anyMatch(other -> flow.from().equals(other.from())
+                                                && flow.to().equals(other.to())
+                                                && flow.isSubsetOf(other))));
     }
 
     private void reload() {
@@ -56,7 +105,7 @@ public final class ConfigReloader {
             }
             problems.clear("config_needs_restart", file.toString());
             if (!newConfig.equals(config.get())) {
-                config.set(newConfig);
+                pendingConfig = newConfig;
             }
         } catch (InvalidConfigException e) {
             problems.report(

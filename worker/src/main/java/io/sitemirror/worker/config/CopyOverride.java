@@ -20,8 +20,12 @@ public record CopyOverride(
         configs.forEach(CopyOverride::validateConfig);
     }
 
+    public boolean includesSite(String targetSite) {
+        return sites == null || sites.contains(targetSite);
+    }
+
     boolean appliesTo(String targetSite, String originTopic) {
-        return (sites == null || sites.contains(targetSite)) && pattern.matches(originTopic);
+        return includesSite(targetSite) && pattern.matches(originTopic);
     }
 
     private static void validateConfig(String name, String value) {

@@ -10,10 +10,16 @@ public record FlowConfig(
         @Setting(description = "The target site.", siteReference = true)
         String to,
 
-        @Setting(description = "Of the mirrored topics, those that this flow copies.", defaultValue = "['.*']")
+        @Setting(
+                description = "Of the mirrored topics, those that this flow copies.",
+                topicPattern = true,
+                defaultValue = "['.*']")
         List<NamePattern> include,
 
-        @Setting(description = "Topics that this flow does not copy, even if included.", defaultValue = "[]")
+        @Setting(
+                description = "Topics that this flow does not copy, even if included.",
+                topicPattern = true,
+                defaultValue = "[]")
         List<NamePattern> exclude)
         implements NameFilter {
     public FlowConfig {

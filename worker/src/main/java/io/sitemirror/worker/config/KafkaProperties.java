@@ -4,6 +4,7 @@ import io.sitemirror.worker.kafka.JaasConfigs;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import javax.security.auth.login.Configuration;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -44,6 +45,19 @@ final class KafkaProperties {
             }
         } catch (ConfigException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
+        }
+    }
+
+    /** Returns whether {@code properties} select SASL while neither they nor the JVM configure a login module. */
+    static boolean lacksLoginModule(Map<String, String> properties) {
+        if (!properties.getOrDefault("security.protocol", "").matches("(?i)SASL_.*")
+                || properties.containsKey(SaslConfigs.SASL_JAAS_CONFIG)) {
+            return false;
+        }
+        try {
+            return Configuration.getConfiguration().getAppConfigurationEntry("KafkaClient") == null;
+        } catch (SecurityException e) {
+            return true;
         }
     }
 }

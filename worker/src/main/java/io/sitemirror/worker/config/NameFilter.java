@@ -13,4 +13,10 @@ public interface NameFilter {
         return include().stream().anyMatch(pattern -> pattern.matches(name))
                 && exclude().stream().noneMatch(pattern -> pattern.matches(name));
     }
+
+    /** Returns true only if {@code other} includes every name that this filter does, judged by the patterns' text. */
+    default boolean isSubsetOf(NameFilter other) {
+        return (other.include().containsAll(include()) || other.include().contains(new NamePattern(".*")))
+                && exclude().containsAll(other.exclude());
+    }
 }

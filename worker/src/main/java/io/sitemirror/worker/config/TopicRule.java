@@ -2,7 +2,7 @@ package io.sitemirror.worker.config;
 
 /** Settings for the origin topics whose names match a pattern. */
 public record TopicRule(
-        @Setting(description = "Topic names at their origin, without a site prefix.")
+        @Setting(description = "Topic names at their origin, without a site prefix.", topicPattern = true)
         NamePattern pattern,
 
         @Setting(

@@ -8,10 +8,11 @@ import java.util.Map;
 public record TopicsConfig(
         @Setting(
                 description = "Topics to mirror. Internal topics and copies are never mirrored.",
+                topicPattern = true,
                 defaultValue = "['.*']")
         List<NamePattern> include,
 
-        @Setting(description = "Topics not to mirror, even if included.", defaultValue = "[]")
+        @Setting(description = "Topics not to mirror, even if included.", topicPattern = true, defaultValue = "[]")
         List<NamePattern> exclude,
 
         @Setting(description = "Settings by topic. The first matching rule applies.", defaultValue = "[]")

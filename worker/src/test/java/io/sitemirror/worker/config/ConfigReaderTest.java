@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigReaderTest {
     private static final String EXAMPLE = """
@@ -126,6 +127,60 @@ class ConfigReaderTest {
         TopicsConfig topics = read(EXAMPLE + "topics:\n  exclude: tmp-.{1,3} # 3\u00A0characters")
                 .topics();
         assertThat(topics.isIncluded("tmp-12")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "topics:\n  exclude:\n    - audit\n     - salaries",
+                "groups:\n  exclude:\n    - audit\n     - salaries",
+                "topics:\n  exclude:\n    - a, b",
+                "topics:\n  exclude: |\n    a\n    b",
+                "topics:\n  exclude:\n    -",
+                "topics:\n  exclude:",
+                "flows:",
+                "topics: {exclude: [pii secret]}",
+                "topics: {exclude: ['a, b']}",
+                "topics: {exclude: [a;b]}",
+                "topics: {exclude: [pii-*]}",
+                "topics: {exclude: ['/pii/']}",
+                "topics: {exclude: ['pii\\\\.eu']}",
+                "flows: [{from: north, to: east, exclude: ['a | b']}]"
+            })
+    void refusesAFilterThatCannotMeanWhatItSays(String section) {
+        assertThatThrownBy(() -> read(EXAMPLE + section))
+                .isInstanceOf(InvalidConfigException.class)
+                .hasMessageFindingMatch("line (8|9|10): (topics|groups|flows)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(?i)PII.*",
+                "^pii\\.(eu|us)-\\d*$",
+                "[a-z]{1,3}[^,; ]+",
+                "(?!x)(?<name>\\p{Lower}+)\\..*",
+                "\\Qpii.eu\\E-1|${site}"
+            })
+    void acceptsRegularExpressionSyntax(String pattern) throws IOException {
+        assertThat(read(EXAMPLE + "topics: {exclude: ['" + pattern + "']}")
+                        .topics()
+                        .isIncluded("pii.eu-1"))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"*s3cret", "!s3cret", "!s3cret!x", "!!s3cret", "&s3cret", "a,s3cret", "\"\\Us3cret00\""})
+    void refusesAnUnquotedSecretWithoutPrintingIt(String password) {
+        assertThatThrownBy(() -> read(EXAMPLE.replace("north:  {", "north: {ssl.key.password: " + password + " , ")))
+                .hasMessageContaining("line 2")
+                .hasMessageNotContaining("s3cret");
+    }
+
+    @Test
+    void namesAMissingLoginModule() {
+        assertThatThrownBy(() -> read(EXAMPLE.replace("north:  {", "north: {security.protocol: SASL_SSL, ")))
+                .hasMessageContaining("SASL needs the key 'sasl.jaas.config'");
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +22,7 @@ class ConfigReloaderTest {
             """;
 
     private final ProblemRegistry problems = new ProblemRegistry();
+    private long nowNanos;
     private Path file;
     private ObservableValue<MirrorConfig> config;
     private ConfigReloader reloader;
@@ -29,7 +31,7 @@ class ConfigReloaderTest {
     void createReloader(@TempDir Path directory) throws IOException {
         file = Files.writeString(directory.resolve("sitemirror.yaml"), YAML);
         config = new ObservableValue<>(ConfigReader.read(file, "north"));
-        reloader = new ConfigReloader(file, "north", config, problems);
+        reloader = new ConfigReloader(file, "north", config, problems, () -> nowNanos);
     }
 
     @Test
@@ -49,6 +51,27 @@ class ConfigReloaderTest {
 
         assertThat(config.get().getSite("north").kafkaProperties()).containsEntry("bootstrap.servers", "a:1");
         assertThat(problems.getProblems()).extracting(Problem::kind).containsExactly("config_needs_restart");
+    }
+
+    @Test
+    void exportsMoreOnlyAfterTheFileHasSettled() throws IOException {
+        String truncated = YAML + "topics:\n  exclude:\n    - audit\n";
+        rewriteFile(truncated + "    - salaries\n");
+        rewriteFile(truncated);
+        pollAfter(Duration.ofSeconds(9));
+        assertThat(config.get().topics().isIncluded("salaries")).isFalse();
+        rewriteFile(truncated + "    - salaries\n");
+        pollAfter(Duration.ofSeconds(10));
+        assertThat(config.get().topics().isIncluded("salaries")).isFalse();
+
+        rewriteFile(truncated);
+        pollAfter(Duration.ofSeconds(10));
+        assertThat(config.get().topics().isIncluded("salaries")).isTrue();
+    }
+
+    private void pollAfter(Duration delay) {
+        nowNanos += delay.toNanos();
+        reloader.pollFile();
     }
 
     private void rewriteFile(String yaml) throws IOException {
