@@ -17,6 +17,7 @@ import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 
@@ -77,6 +78,13 @@ public record SiteTopics(MirrorConfig config, String site, List<TopicDescription
                 .filter(topic ->
                         TopicNames.findExclusion(config, site, topic.name()).isEmpty())
                 .toList();
+    }
+
+    boolean isReadable(String name) {
+        return topics.stream()
+                .anyMatch(topic -> topic.name().equals(name)
+                        && (topic.authorizedOperations() == null
+                                || topic.authorizedOperations().contains(AclOperation.READ)));
     }
 
     Optional<String> findConfig(TopicDescription topic, String key) {

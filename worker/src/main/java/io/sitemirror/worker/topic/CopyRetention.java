@@ -118,7 +118,7 @@ public final class CopyRetention {
             return initialLimit;
         }
         long currentLimit = parseLimit(inputs.currentConfigs(), name);
-        if (previousConfigs != null) {
+        if (previousConfigs != null && !hasKeptPolicy(previousConfigs)) {
             long previousLimit = parseLimit(overlayConfigs(previousConfigs), name);
             if (currentLimit == previousLimit || isDerivedLimit(name, currentLimit, previousConfigs)) {
                 return originLimit;
@@ -128,6 +128,13 @@ public final class CopyRetention {
             }
         }
         return Math.max(currentLimit, initialLimit);
+    }
+
+    /** The limits of an uncompacted copy of a compacted origin are its own, even where they equal the origin's. */
+    private boolean hasKeptPolicy(Map<String, String> originConfigs) {
+        return inputs.compaction() == CopyInputs.Compaction.NORMAL
+                && parseLimit(inputs.currentConfigs(), CLEANUP_POLICY_CONFIG)
+                        > parseLimit(overlayConfigs(originConfigs), CLEANUP_POLICY_CONFIG);
     }
 
     private boolean isDerivedLimit(String name, long limit, Map<String, String> originConfigs) {

@@ -29,7 +29,7 @@ public record Durability(short replicationFactor) {
     }
 
     public int getMinInSyncReplicas() {
-        return replicationFactor >= DEFAULT_FACTOR ? 2 : 1;
+        return (replicationFactor + 1) / 2;
     }
 
     /** Returns the definition of a topic with these settings, which {@code configs} can override. */

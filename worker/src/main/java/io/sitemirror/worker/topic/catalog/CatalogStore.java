@@ -1,7 +1,6 @@
 package io.sitemirror.worker.topic.catalog;
 
 import io.sitemirror.worker.config.MirrorConfig;
-import io.sitemirror.worker.config.SiteConfig;
 import io.sitemirror.worker.coordination.SiteIdentity;
 import io.sitemirror.worker.coordination.SiteRegistry;
 import io.sitemirror.worker.kafka.KafkaClients;
@@ -26,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -250,17 +250,12 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
             return;
         }
         String clusterId = admin.getClusterId();
-        SiteConfig siteConfig = config.get().sites().get(site);
-        if (siteConfig != null
-                && siteConfig.clusterId() != null
-                && !siteConfig.clusterId().equals(clusterId)) {
-            fatalError.complete("sites." + site + ".cluster-id is " + siteConfig.clusterId()
-                    + ", but its bootstrap.servers belong to Kafka cluster " + clusterId + ".");
+        Optional<String> mismatch = ClusterIdentity.findMismatch(
+                config.get(), site, clusterId, storedSite == null ? null : storedSite.alias());
+        if (mismatch.isPresent()) {
+            fatalError.complete(mismatch.get());
         } else if (storedSite == null) {
             pendingEntries.add(new Site(Uuid.randomUuid().toString(), site, configuredShardCount));
-        } else if (!storedSite.alias().equals(site)) {
-            fatalError.complete("Kafka cluster " + clusterId + " is site " + storedSite.alias() + ", not " + site
-                    + ". Correct --site or sites." + site + ".bootstrap.servers.");
         } else {
             if (storedSite.shardCount() != configuredShardCount) {
                 LOG.warn(

@@ -42,11 +42,18 @@ final class ReconcilerFixture implements AutoCloseable {
     final EmbeddedKafka kafka = new EmbeddedKafka(
             1,
             Map.of(
-                    "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
-                    "create.topic.policy.class.name", RestrictiveTopicPolicy.class.getName(),
-                    "allow.everyone.if.no.acl.found", "true",
-                    "log.message.timestamp.type", "LogAppendTime",
-                    "log.message.timestamp.before.max.ms", "60000"));
+                    "authorizer.class.name",
+                    "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+                    "create.topic.policy.class.name",
+                    RestrictiveTopicPolicy.class.getName(),
+                    "min.insync.replicas",
+                    "2",
+                    "allow.everyone.if.no.acl.found",
+                    "true",
+                    "log.message.timestamp.type",
+                    "LogAppendTime",
+                    "log.message.timestamp.before.max.ms",
+                    "60000"));
     private final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
     final Admin admin = kafka.createAdmin();
     final InternalTopics internalTopics = new InternalTopics(admin, config, problems);

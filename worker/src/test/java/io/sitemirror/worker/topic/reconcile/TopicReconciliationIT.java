@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.preflight.ClusterCheck;
+import io.sitemirror.worker.preflight.Findings;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.TestConfigs;
@@ -118,6 +120,11 @@ class TopicReconciliationIT {
         waitForConfigs("north.archive", expected);
         waitForProblem("north.archive", "copy_retention_differs");
         assertThat(harbor.describeConfigs("north.archive")).containsAllEntriesOf(expected);
+
+        exportTopic("archive", 2, Map.of("cleanup.policy", "compact"));
+        waitForCopy("north.archive", 2);
+        exportTopic("archive", 2, Map.of("cleanup.policy", "delete", "retention.ms", "1000", "segment.ms", "500000"));
+        waitForConfigs("north.archive", Map.of("retention.ms", "-1", "segment.ms", "500000"));
     }
 
     @Test
@@ -328,6 +335,32 @@ class TopicReconciliationIT {
                     .contains("is site harbor, not east");
             assertThat(misnamed.getIdentity()).isNotDone();
         }
+    }
+
+    @Test
+    void checkFailsForAnotherSitesClusterAndForSettingsThatTheBrokersContradict() throws InterruptedException {
+        assertThat(runCheck("east", "")).contains("FAILURE, message=Kafka cluster", "is site harbor, not east");
+        assertThat(runCheck("harbor", "topics: {overrides: [{pattern: a, configs: {retenton.ms: 1}}]}"))
+                .contains(
+                        "FAILURE, message=With 1 replica(s)",
+                        "required config {retenton.ms=1}",
+                        "The brokers accept copies from east",
+                        "broker.session.timeout.ms=3000",
+                        "full time index")
+                .doesNotContain("before 3.9");
+    }
+
+    private String runCheck(String site, String additionalYaml) throws InterruptedException {
+        String yaml = """
+                sites:
+                  north: &site {bootstrap.servers: "%s", workers: "127.0.0.1:1"}
+                  east: *site
+                  harbor: *site
+                tls: {enabled: false}
+                """.formatted(harbor.kafka.getCluster().bootstrapServers());
+        Findings findings = new Findings();
+        ClusterCheck.run(TestConfigs.parse(yaml + additionalYaml), site, List.of(), findings);
+        return findings.getFindings().toString();
     }
 
     @Test
