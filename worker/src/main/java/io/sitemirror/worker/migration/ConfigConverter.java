@@ -13,12 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
 
-/** Converts {@code mm2.properties}. Where no setting is equivalent, the result mirrors less and a note says so. */
+/** Converts a MirrorMaker 2 configuration, or refuses one whose selection of data has no equivalent. */
 public final class ConfigConverter {
     /** Any other key may be a line of a multi-line secret whose continuation backslash is missing. */
     private static final Pattern PRINTABLE_KEY = Pattern.compile("[\\w>-]+(\\.[\\w-]+)+|[a-z]{1,16}");
@@ -47,7 +48,8 @@ public final class ConfigConverter {
             MirrorConfig.validateSiteNames(aliases);
         } catch (IllegalArgumentException e) {
             throw properties.createError(
-                    "'clusters' must list the sites, as in a file for connect-mirror-maker.sh: " + e.getMessage());
+                    "'clusters' must list the sites, as in a file for connect-mirror-maker.sh (the name of a Connect or Strimzi file must end in .json or .yaml): "
+                            + e.getMessage());
         }
         flows = new ArrayList<>();
         for (String source : aliases) {
@@ -82,9 +84,14 @@ public final class ConfigConverter {
         document.put("topics", convertTopics());
         document.put("groups", convertGroups());
         document.put("replication", convertReplication());
-        document.put("migration", new TreeMap<>(Map.of("adopt-topics", true, "compatibility-topics", false)));
+        document.put(
+                "migration",
+                new TreeMap<>(Map.of("adopt-topics", properties.isDedicatedMode(), "compatibility-topics", false)));
         notes.add(
-                "'adopt-topics' continues the existing remote topics once MirrorMaker 2 has stopped. Set 'compatibility-topics' if applications call RemoteClusterUtils.");
+                properties.isDedicatedMode()
+                        ? "'adopt-topics' continues the existing remote topics once MirrorMaker 2 has stopped."
+                        : "Remote topics that a Connect cluster wrote cannot be adopted: delete them to have them copied again. Add the certificates and credentials that the Connect workers or Kubernetes Secrets provided.");
+        notes.add("Set 'compatibility-topics' if applications call RemoteClusterUtils.");
         List<String> ignoredKeys = listIgnoredKeys();
         DumperOptions options = new DumperOptions();
         options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);
@@ -103,7 +110,10 @@ public final class ConfigConverter {
         Map<String, Object> section = new LinkedHashMap<>();
         section.put("from", flow.source());
         section.put("to", flow.target());
-        section.putAll(toSection(flow.convertTopicFilter(aliases)));
+        section.putAll(toSection(flow.convertTopicFilter(flows.stream()
+                .filter(upstream -> upstream.target().equals(flow.source()))
+                .map(FlowConverter::source)
+                .toList())));
         return section;
     }
 
@@ -112,38 +122,29 @@ public final class ConfigConverter {
         section.put("exclude", List.of("heartbeats", "__.*", "\\..*", ".*[-.]internal"));
         notes.add(
                 "Topics that end in '-internal' or '.internal' are excluded, as by MirrorMaker 2 before Kafka 4.0. Remove that pattern to mirror them.");
-        if (flows.stream().filter(FlowConverter::startsAtLatest).count() > 0) {
+        if (getCommonValue(FlowConverter::startsAtLatest, "'auto.offset.reset'")) {
             section.put("rules", List.of(new TreeMap<>(Map.of("pattern", ".*", "start", "latest"))));
-            notes.add("'auto.offset.reset = latest' became 'start: latest', which applies to all flows.");
         }
         return section;
     }
 
     private Map<String, Object> convertGroups() {
-        List<Filter> filters =
-                flows.stream().map(FlowConverter::convertGroupFilter).distinct().toList();
         notes.add(
                 "Positions of mirrored groups are sent to all sites, also against the direction of a flow, so that groups can move back.");
-        if (filters.size() > 1) {
-            notes.add(
-                    "The flows differ in their groups, but SiteMirror has one group filter. It includes only the groups that all flows included.");
-        }
-        List<List<String>> includes =
-                filters.stream().map(Filter::include).distinct().toList();
-        return toSection(new Filter(
-                includes.size() == 1 ? includes.get(0) : intersectPatterns(includes),
-                filters.stream()
-                        .flatMap(filter -> filter.exclude().stream())
-                        .distinct()
-                        .toList()));
+        return toSection(getCommonValue(
+                FlowConverter::convertGroupFilter, "'groups', 'groups.exclude' or 'emit.checkpoints.enabled'"));
     }
 
-    private static List<String> intersectPatterns(List<List<String>> patternLists) {
-        return patternLists.contains(List.of())
-                ? List.of()
-                : List.of(patternLists.stream()
-                        .map(patterns -> "(?=(?:" + String.join("|", patterns) + ")\\z)")
-                        .collect(Collectors.joining("", "", ".*")));
+    private <T> T getCommonValue(Function<FlowConverter, T> getValue, String keys) {
+        T value = getValue.apply(flows.get(0));
+        for (FlowConverter flow : flows) {
+            if (!getValue.apply(flow).equals(value)) {
+                throw properties.createError(
+                        "the flows " + flows.get(0).getName() + " and " + flow.getName() + " differ in " + keys
+                                + ", but SiteMirror has one such setting for all sites; give all flows the same value");
+            }
+        }
+        return value;
     }
 
     private Map<String, Object> convertReplication() {
@@ -174,9 +175,11 @@ public final class ConfigConverter {
             if (STATE_NAME_KEY.matcher(key).matches()) {
                 notes.add("'" + key
                         + "' renames MirrorMaker 2's state, but adoption finds it only under the default names.");
-            } else if (TRANSFORM_KEY.matcher(key).matches()) {
-                notes.add(
-                        "'" + key + "' has no equivalent: records and fields that a transform removed are now copied.");
+            } else if (TRANSFORM_KEY.matcher(key).matches()
+                    && !properties.getValue("", key, "").isEmpty()) {
+                throw properties.createError(
+                        "'" + key
+                                + "' has no equivalent, so what a transform removes would be copied; exclude the affected topics, and remove the key");
             }
         }
         return keys;

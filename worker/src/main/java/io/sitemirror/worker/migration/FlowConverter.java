@@ -33,7 +33,7 @@ record FlowConverter(MirrorMakerProperties properties, String source, String tar
     }
 
     /** Returns the topic filter, which also excludes the copies that MirrorMaker 2 has made at the source. */
-    Filter convertTopicFilter(List<String> aliases) {
+    Filter convertTopicFilter(List<String> upstreamAliases) {
         Filter filter = convertFilter("topics", "topic.filter.class", "DefaultTopicFilter", ".*\\.replica");
         List<String> exclude = new ArrayList<>(filter.exclude());
         String policy = getValue("replication.policy.class", PACKAGE + "DefaultReplicationPolicy");
@@ -44,7 +44,17 @@ record FlowConverter(MirrorMakerProperties properties, String source, String tar
             notes.add(getName() + ": " + policy + " has no equivalent." + consequence + " A flow from " + target
                     + " mirrors the old copies unless you exclude them.");
         } else {
-            exclude.add("(" + String.join("|", aliases) + ")" + separator.replaceAll("\\W", "\\\\$0") + ".*");
+            if (separator.isEmpty()) {
+                throw properties.createError(
+                        "'replication.policy.separator' of " + getName()
+                                + " is empty, so its copies cannot be told from other topics; remove the key, and add the copies to 'topics.exclude'");
+            }
+            String separatorPattern = separator.replaceAll("\\W", "\\\\$0");
+            // MirrorMaker 2 takes the target's alias in any but the last part of a name for a cycle.
+            exclude.add("(.*" + separatorPattern + ")?" + target + separatorPattern + ".+");
+            upstreamAliases.stream()
+                    .filter(alias -> !alias.equals(target))
+                    .forEach(alias -> exclude.add(alias + separatorPattern + ".+"));
             if (!separator.equals(".")) {
                 notes.add(getName() + ": replication.policy.separator '" + separator + "' has no equivalent."
                         + consequence);
@@ -81,9 +91,8 @@ record FlowConverter(MirrorMakerProperties properties, String source, String tar
         List<String> exclude = parsePatterns(
                 key + ".exclude", getValue(key + ".exclude", getValue(key + ".blacklist", defaultExclude)));
         if (!getValue(classKey, PACKAGE + defaultClass).equals(PACKAGE + defaultClass)) {
-            notes.add(getName() + ": '" + classKey + "' has no equivalent, so no " + key
-                    + " are included. Add their patterns.");
-            return new Filter(List.of(), exclude);
+            throw properties.createError("'" + classKey + "' of " + getName()
+                    + " has no equivalent; replace it with patterns in '" + key + "'");
         }
         return new Filter(include, exclude);
     }
@@ -105,7 +114,7 @@ record FlowConverter(MirrorMakerProperties properties, String source, String tar
         return properties.getValue(getName() + ".", key, defaultValue);
     }
 
-    private String getName() {
+    String getName() {
         return source + "->" + target;
     }
 }

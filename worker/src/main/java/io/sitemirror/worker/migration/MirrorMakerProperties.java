@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /** An {@code mm2.properties} file, which tracks the keys that a conversion has not used. */
@@ -37,9 +38,14 @@ final class MirrorMakerProperties {
             if (Files.size(file) > MAX_FILE_SIZE) {
                 throw new InvalidConfigException(file + ": the file exceeds the limit of " + MAX_FILE_SIZE + " bytes");
             }
-            properties.load(reader);
-        } catch (IOException | IllegalArgumentException e) {
-            throw new InvalidConfigException(file + ": cannot read the file as Java properties in UTF-8 ("
+            if (ConnectDocuments.isConnectFile(file)) {
+                properties.putAll(ConnectDocuments.readProperties(file, reader));
+            } else {
+                properties.load(reader);
+            }
+        } catch (IOException | IllegalArgumentException | YAMLException e) {
+            throw new InvalidConfigException(file + ": cannot read the file as "
+                    + (ConnectDocuments.isConnectFile(file) ? "JSON or YAML" : "Java properties") + " in UTF-8 ("
                     + e.getClass().getSimpleName() + ")");
         }
         return new MirrorMakerProperties(file, properties);
@@ -51,6 +57,10 @@ final class MirrorMakerProperties {
                 .filter(element -> !element.isEmpty())
                 .distinct()
                 .toList();
+    }
+
+    boolean isDedicatedMode() {
+        return !ConnectDocuments.isConnectFile(file);
     }
 
     Set<String> getUnusedKeys() {

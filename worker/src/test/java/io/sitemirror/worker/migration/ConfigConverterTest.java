@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigConverterTest {
     private static final String ONE_FLOW = """
@@ -63,8 +64,9 @@ class ConfigConverterTest {
                         "north.pole",
                         "__schemas",
                         ".hidden",
+                        "orders.east.v1",
                         "orders.replica"))
-                .containsExactly("orders");
+                .containsExactly("orders", "north.pole");
     }
 
     @ParameterizedTest
@@ -90,17 +92,51 @@ class ConfigConverterTest {
         }
     }
 
-    @Test
-    void includesOnlyTheGroupsOfAllFlows() throws IOException {
-        convertText(
-                ONE_FLOW
-                        + "groups = a.*, b\neast->north.enabled = true\neast->north.groups = ab, b, c\neast->north.groups.blacklist = b");
+    @ParameterizedTest
+    @ValueSource(strings = {"groups = a", "emit.checkpoints.enabled = false", "consumer.auto.offset.reset = latest"})
+    void refusesFlowsThatDifferInASharedSetting(String line) {
+        assertThatThrownBy(() -> convertText(ONE_FLOW + "east->north.enabled = true\neast->north." + line))
+                .hasMessageContaining("the flows north->east and east->north differ");
+    }
 
-        assertThat(List.of("a", "ab", "abc", "b", "c"))
-                .filteredOn(config.groups()::isIncluded)
-                .containsExactly("ab");
-        assertNote("The flows differ in their groups");
-        assertNote("sync.group.offsets.enabled was false");
+    @Test
+    void convertsConnectorsAndStrimziResources() throws IOException {
+        String connectors = """
+                [{"name": "records", "config": {"connector.class": "MirrorSourceConnector", %1$s,
+                  "source.cluster.bootstrap.servers": "a:1", "target.cluster.bootstrap.servers": "b:1",
+                  "source.cluster.security.protocol": "SSL", "topics": "o.*", "topics.exclude": "old"}},
+                 {"connector.class": "MirrorCheckpointConnector", %1$s, "groups": "billing", "topics": ".*"}]
+                """.formatted("\"source.cluster.alias\": \"north\", \"target.cluster.alias\": \"east\"");
+        String north = "{alias: north, bootstrapServers: 'a:1', tls: {}}";
+        String east = "{alias: east, bootstrapServers: 'b:1'}";
+        String resource = """
+                kind: KafkaMirrorMaker2
+                spec:
+                  CLUSTERS
+                  mirrors:
+                    - {FLOW, topicsPattern: o.*, topicsExcludePattern: old, groupsPattern: billing,
+                       sourceConnector: {}, checkpointConnector: {}}
+                """;
+        for (Map.Entry<String, String> file : Map.of(
+                        "connectors.json", connectors,
+                        "v1.yaml",
+                                resource.replace("CLUSTERS", "target: " + east).replace("FLOW", "source: " + north),
+                        "v1beta2.yaml",
+                                resource.replace("CLUSTERS", "clusters: [" + north + ", " + east + "]")
+                                        .replace("FLOW", "sourceCluster: north, targetCluster: east"))
+                .entrySet()) {
+            convertFile(file.getKey(), file.getValue());
+
+            assertThat(selectMirrored("north", "east", "orders", "old", "audit"))
+                    .containsExactly("orders");
+            assertThat(selectMirrored("east", "north", "orders")).isEmpty();
+            assertThat(List.of("billing", "other"))
+                    .filteredOn(config.groups()::isIncluded)
+                    .containsExactly("billing");
+            assertThat(config.getSite("north").kafkaProperties())
+                    .isEqualTo(Map.of("bootstrap.servers", "a:1", "security.protocol", "SSL"));
+            assertThat(config.migration().adoptTopics()).isFalse();
+        }
     }
 
     @Test
@@ -115,18 +151,15 @@ class ConfigConverterTest {
     void namesWhatHasNoEquivalent() throws IOException {
         convertText(ONE_FLOW + """
                 replication.policy.class = IdentityReplicationPolicy
-                topic.filter.class = com.example.Filter
                 north.consumer.auto.offset.reset = latest
-                north->east.transforms = mask
                 east.group.id = mirror
                 tasks.max = 8
                 """);
 
-        assertThat(conversion.ignoredKeys()).containsExactly("east.group.id", "north->east.transforms", "tasks.max");
-        assertThat(selectMirrored("north", "east", "orders")).isEmpty();
+        assertThat(conversion.ignoredKeys()).containsExactly("east.group.id", "tasks.max");
+        assertThat(selectMirrored("north", "east", "orders")).containsExactly("orders");
         assertThat(config.topics().getRule("orders").start()).isEqualTo(StartPosition.LATEST);
-        List.of("IdentityReplicationPolicy", "topic.filter.class", "transforms", "east.group.id")
-                .forEach(this::assertNote);
+        List.of("IdentityReplicationPolicy", "east.group.id").forEach(this::assertNote);
     }
 
     @Test
@@ -164,10 +197,15 @@ class ConfigConverterTest {
     @CsvSource(
             delimiter = ';',
             value = {
-                "clusters =;must list the sites", "clusters = north, e.ast;site name 'e.ast'",
-                        "clusters = north, east, west;west.bootstrap.servers",
-                "north->east.enabled = false;no flow is enabled", "north->east.enabled = yes;true or false",
-                        "topics = *;regular expressions",
+                "clusters =;must list the sites",
+                "clusters = north, e.ast;site name 'e.ast'",
+                "clusters = north, east, west;west.bootstrap.servers",
+                "north->east.enabled = false;no flow is enabled",
+                "north->east.enabled = yes;true or false",
+                "topics = *;regular expressions",
+                "replication.policy.separator =;is empty",
+                "topic.filter.class = a.B;has no equivalent",
+                "north->east.transforms = mask;has no equivalent",
                 "replication.factor = three;must be an integer"
             })
     void namesTheCauseOfARejection(String line, String message) {
@@ -177,7 +215,11 @@ class ConfigConverterTest {
     }
 
     private void convertText(String text) throws IOException {
-        conversion = ConfigConverter.convertFile(Files.writeString(directory.resolve("mm2.properties"), text));
+        convertFile("mm2.properties", text);
+    }
+
+    private void convertFile(String name, String text) throws IOException {
+        conversion = ConfigConverter.convertFile(Files.writeString(directory.resolve(name), text));
         config = ConfigReader.parse(conversion.yaml(), directory.resolve("sitemirror.yaml"), null);
     }
 
