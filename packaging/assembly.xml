@@ -22,6 +22,10 @@
         <include>bin/worker.jvm-options</include>
         <include>docs/**</include>
         <include>monitoring/**</include>
+        <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
+        <include>journal/**</include>
+        <include>worker/src/main/protobuf/**</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -42,7 +42,7 @@ spec:
           ports:
             - {name: link, containerPort: 7400}
             - {name: http, containerPort: 7401}
-          # Do not probe /ready: it fails while another site is dark.
+          # Do not probe /ready: it describes the whole site, so a backlog would remove every pod from the Service.
           readinessProbe:
             httpGet: {path: /health, port: http}
             periodSeconds: 2

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.cli.Main;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +56,22 @@ class ReleaseArchiveIT {
         assertThat(new CommandLine(new Main()).getSubcommands().keySet())
                 .isNotEmpty()
                 .allSatisfy(name -> assertThat(help).contains("\n  " + name + " "));
+    }
+
+    @Test
+    void containsTheTargetOfEveryRelativeLink() throws Exception {
+        Pattern relativeLink = Pattern.compile("]\\(([\\w./-]+)[#)]");
+        List<Path> targets = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(release.home())) {
+            for (Path page :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                relativeLink
+                        .matcher(Files.readString(page))
+                        .results()
+                        .forEach(link -> targets.add(page.resolveSibling(link.group(1))));
+            }
+        }
+        assertThat(targets).isNotEmpty().filteredOn(Files::notExists).isEmpty();
     }
 
     @Test

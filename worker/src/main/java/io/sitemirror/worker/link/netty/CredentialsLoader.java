@@ -49,7 +49,8 @@ final class CredentialsLoader {
             problems.report(
                     EXPIRY_PROBLEM,
                     site,
-                    "tls.certificate is valid until " + current.getExpiryTime() + ".",
+                    "tls.certificate " + (current.getExpiryTime().isBefore(Instant.now()) ? "expired" : "expires")
+                            + " at " + current.getExpiryTime() + ".",
                     "Replace the certificate and key files. No restart is needed.");
         } else {
             problems.clear(EXPIRY_PROBLEM, site);
