@@ -28,6 +28,7 @@ public final class ConfigReader {
     /** Causes by a phrase of the parser's message, whose other words can be part of a secret. The first applies. */
     private static final List<Map.Entry<String, String>> CAUSES = List.of(
             Map.entry("(TAB)' that", "found a tab; indent with spaces"),
+            Map.entry("'`' that", "found a backtick; remove Markdown code fences, or put the value in quotes"),
             Map.entry("alias", "undefined alias; a value that starts with * needs quotes, and a pattern needs .*"),
             Map.entry("anchor", "a value that starts with & needs quotes"),
             Map.entry(" tag", "a value that starts with ! needs quotes"),

@@ -84,6 +84,7 @@ class ConfigReaderTest {
             `ca: ca.pem, `  | ``                     | line 7: tls: set 'ca', 'certificate' and 'key'
             example:7400    | example                | expected HOST:PORT
             example:9092    | example                | expected HOST:PORT
+            links:          | @links:                | starts with this character needs quotes
             links:          | links: [               | invalid YAML
             """)
     void namesLineAndCause(String original, String replacement, String expectedMessage) {
@@ -181,6 +182,11 @@ class ConfigReaderTest {
     void namesAMissingLoginModule() {
         assertThatThrownBy(() -> read(EXAMPLE.replace("north:  {", "north: {security.protocol: SASL_SSL, ")))
                 .hasMessageContaining("SASL needs the key 'sasl.jaas.config'");
+    }
+
+    @Test
+    void namesAMarkdownCodeFence() {
+        assertThatThrownBy(() -> read("```yaml\n" + EXAMPLE)).hasMessageContaining("Markdown code fences");
     }
 
     @Test
