@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka;
 
+import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
@@ -32,8 +34,8 @@ import org.apache.kafka.common.requests.InitProducerIdResponse;
 
 /** A {@link TransactionClient} for real brokers, confined to one event loop. */
 public final class BrokerTransactionClient implements TransactionClient {
-    private static final long INITIAL_BACKOFF_MS = 2;
-    private static final long MAX_BACKOFF_MS = 100;
+    private static final Duration INITIAL_BACKOFF = Duration.ofMillis(2);
+    private static final Duration MAX_BACKOFF = Duration.ofMillis(100);
     private static final Set<Errors> RESULT_CODES = EnumSet.of(
             Errors.NONE,
             Errors.OPERATION_NOT_ATTEMPTED,
@@ -69,7 +71,14 @@ public final class BrokerTransactionClient implements TransactionClient {
                                 transactionalId,
                                 response.data().producerId(),
                                 response.data().producerEpoch())),
-                        onFailure)
+                        failure -> {
+                            // The timeout exceeds the brokers' transaction.max.timeout.ms.
+                            if (failure instanceof InvalidTxnTimeoutException && transactionTimeout.toMillis() > 1) {
+                                initProducer(transactionalId, transactionTimeout.dividedBy(2), onSuccess, onFailure);
+                            } else {
+                                onFailure.accept(failure);
+                            }
+                        })
                 .send();
     }
 
@@ -178,7 +187,7 @@ public final class BrokerTransactionClient implements TransactionClient {
         private final Consumer<R> onSuccess;
         private final Consumer<KafkaException> onFailure;
         private Consumer<KafkaException> onMissingResponse = this::retryOrFail;
-        private long backoffMs = INITIAL_BACKOFF_MS;
+        private final Backoff backoff = new Backoff(INITIAL_BACKOFF, MAX_BACKOFF);
 
         Call(
                 String transactionalId,
@@ -211,8 +220,7 @@ public final class BrokerTransactionClient implements TransactionClient {
 
         private void retryOrFail(KafkaException failure) {
             if (failure instanceof RetriableException && eventLoop.getNanoTime() < deadlineNanos) {
-                eventLoop.schedule(Duration.ofMillis(backoffMs), this::send);
-                backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+                eventLoop.schedule(backoff.nextDelay(), this::send);
             } else {
                 onFailure.accept(failure);
             }

@@ -146,9 +146,6 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     }
 
     void updateSettings(CopySettings newSettings) {
-        if (settings.paused() && !newSettings.paused()) {
-            problems.acceptForeignRecordsBefore(Long.MAX_VALUE);
-        }
         if (settings.topic().maxMessageBytes() != newSettings.topic().maxMessageBytes()) {
             batchSizeLimit = MAX_BATCH_SIZE;
         }
@@ -215,11 +212,11 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     }
 
     /** Does the periodic work, which an idle partition needs too. */
-    void runMaintenance(long nowNanos, Duration renewalInterval) {
+    void runMaintenance(long nowNanos) {
         if (takeover != null && takeover.isObsolete()) {
             attachTo(requireNonNull(session));
         } else if (openCopy != null) {
-            openCopy.log().renewMarkersIfDue(nowNanos, renewalInterval);
+            openCopy.log().runMaintenance(nowNanos);
             if (backoffMs > 0 && state == State.IDLE && queue.getCaughtUpNanos() > failureNanos) {
                 // The origin no longer has the record that failed.
                 backoffMs = 0;
@@ -238,7 +235,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     @Override
     public void onFenced(FenceScan.Result fence) {
-        problems.addForeignRecord(fence.tail().getForeignOffset());
+        problems.reportForeignRecord(fence.tail().getForeignOffset());
         if (fence.end().offset() <= acknowledgedEndOffset) {
             problems.reportCopyTruncated(fence.tail().getCopiedEndOffset(), acknowledgedEndOffset);
             acknowledgedEndOffset = 0;
@@ -247,7 +244,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     @Override
     public void onRecovered(FenceScope scope, FenceScan.Result fence, long startNanos, PartitionRecorder recorder) {
-        RecordFingerprint lastRecord = fence.tail().getLastRecord();
+        RecordFingerprint lastRecord = fence.lastRecord();
         openCopy = new OpenCopy(new FencedLog(scope, fence, startNanos, problems, this), recorder, lastRecord);
         misplacedOffset = -1;
         reportDuplicates(fence, recorder);
@@ -280,12 +277,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         if (backoffMs == 0 || !isEnabled()) {
             problems.clearError();
         }
-        if (problems.hasForeignRecord()) {
-            queue.clear();
-            startBackoff();
-        } else {
-            continueCopying();
-        }
+        continueCopying();
     }
 
     @Override
@@ -393,7 +385,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private void continueCopying() {
         OpenCopy current = getOpenCopy();
         Divergence divergence = findDivergenceToResolve();
-        if (current.log().needsVerification() || problems.hasForeignRecord()) {
+        if (current.log().needsVerification()) {
             state = State.BUSY;
             current.log().verifyLog();
         } else if (queue.advanceToRecords(current.recorder())) {
@@ -430,7 +422,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private void startBackoff() {
         state = State.BACKING_OFF;
         long startNanos = context.scheduler().getNanoTime();
-        long delayMs = problems.hasForeignRecord() ? MAX_BACKOFF_MS : Math.min(backoffMs, MAX_BACKOFF_MS);
+        long delayMs = Math.min(backoffMs, MAX_BACKOFF_MS);
         operation = context.scheduler().schedule(Duration.ofMillis(delayMs), () -> finishBackoff(startNanos));
     }
 

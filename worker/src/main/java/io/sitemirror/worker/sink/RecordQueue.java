@@ -140,6 +140,15 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     }
 
     @Override
+    public void replaceLeaderEpoch(OriginPosition newPosition, @Nullable RecordFingerprint lastCommonRecord) {
+        unresolvedDivergence = null;
+        position = newPosition;
+        lastCopiedRecord =
+                lastCommonRecord != null ? lastCommonRecord : RecordFingerprint.createUnknownBefore(newPosition);
+        onEntry.run();
+    }
+
+    @Override
     public void resolveDivergence(
             OriginPosition resumePosition,
             @Nullable RecordFingerprint lastCommonRecord,

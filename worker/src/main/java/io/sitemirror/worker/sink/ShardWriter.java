@@ -39,14 +39,15 @@ final class ShardWriter {
             FenceContext fenceContext,
             AppendScheduler appendScheduler,
             FlowCounters counters,
-            SinkShardId shard) {
+            SinkShardId shard,
+            boolean claimsFirst) {
         this.context = context;
         this.fenceContext = fenceContext;
         this.appendScheduler = appendScheduler;
         this.counters = counters;
         this.shard = shard;
         monitor = new TransactionMonitor(fenceContext, shard.getTransactionalId());
-        startSession();
+        startSession(claimsFirst);
     }
 
     Collection<PartitionWriter> getPartitions() {
@@ -63,15 +64,21 @@ final class ShardWriter {
         expectedPartitions.forEach(this::updatePartition);
     }
 
-    void runMaintenance(long nowNanos, Duration renewalInterval) {
-        if (session != null && partitions.values().stream().allMatch(PartitionWriter::isFenced)) {
-            monitor.reset();
-            session.rotateExhaustedProducerId();
-        } else if (session != null) {
-            monitor.pollCoordinator();
-            session.checkStalledProducer();
+    void runMaintenance(long nowNanos) {
+        if (session != null) {
+            if (session.isPrimaryWaiting()
+                    || !partitions.values().stream().allMatch(PartitionWriter::hasResumePosition)) {
+                monitor.pollCoordinator();
+                session.checkStalledProducer();
+            } else {
+                monitor.reset();
+            }
+            if (partitions.values().stream().allMatch(PartitionWriter::isFenced)) {
+                session.rotateExhaustedProducerId();
+            }
+            session.renewTransactionalIdsIfDue(nowNanos);
         }
-        partitions.values().forEach(partition -> partition.runMaintenance(nowNanos, renewalInterval));
+        partitions.values().forEach(partition -> partition.runMaintenance(nowNanos));
     }
 
     void close() {
@@ -102,9 +109,9 @@ final class ShardWriter {
         }
     }
 
-    private void startSession() {
+    private void startSession(boolean claimsFirst) {
         sessionStartNanos = context.scheduler().getNanoTime();
-        ProducerSession newSession = new ProducerSession(fenceContext, shard, monitor, this::onSessionEnd);
+        ProducerSession newSession = new ProducerSession(fenceContext, shard, monitor, claimsFirst, this::onSessionEnd);
         session = newSession;
         partitions.values().forEach(partition -> partition.attachTo(newSession));
     }
@@ -136,7 +143,7 @@ final class ShardWriter {
             return;
         }
         if (shard.isOwnedBy(context.membership().getSelf(), assignment)) {
-            startSession();
+            startSession(false);
         } else {
             scheduleConfirmation(MIN_SESSION_INTERVAL);
         }

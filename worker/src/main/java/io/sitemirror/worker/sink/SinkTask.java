@@ -107,10 +107,17 @@ final class SinkTask {
         if (takeoverStartNanos == null && ownedPartitions.size() > shards.size()) {
             takeoverStartNanos = context.scheduler().getNanoTime();
         }
+        // A fence costs one transaction per shard, whereas claims share theirs.
+        boolean claimsFirst = ownedPartitions.size() > shards.size() + 1;
         ownedPartitions.forEach((shard, partitions) -> shards.computeIfAbsent(
                         shard,
                         unused -> new ShardWriter(
-                                context, fenceContext, appendScheduler, getCounters(shard.origin()), shard))
+                                context,
+                                fenceContext,
+                                appendScheduler,
+                                getCounters(shard.origin()),
+                                shard,
+                                claimsFirst))
                 .updatePartitions(partitions));
     }
 
@@ -149,11 +156,10 @@ final class SinkTask {
 
     private void runMaintenance() {
         long nowNanos = context.scheduler().getNanoTime();
-        Duration renewalInterval = fenceContext.getRenewalInterval();
         long stalledSize = 0;
         long stalledBatchesSize = 0;
         for (ShardWriter shard : shards.values()) {
-            shard.runMaintenance(nowNanos, renewalInterval);
+            shard.runMaintenance(nowNanos);
             for (PartitionWriter partition : shard.getPartitions()) {
                 long size = partition.isStalled(nowNanos) ? partition.getQueue().getSize() : 0;
                 if (stalledSize + size <= MAX_STALLED_SIZE) {

@@ -2,6 +2,7 @@ package io.sitemirror.worker.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestTopics;
@@ -13,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
@@ -52,6 +55,23 @@ class BrokerTransactionClientIT {
                         createPartition("transaction-rejected"),
                         missingPartition))
                 .containsOnlyKeys(missingPartition);
+    }
+
+    @Test
+    void commitsATransactionWithoutPartitionsAndWithinTheMaximumTimeout() throws Exception {
+        ProducerIdentity producer = call((onSuccess, onFailure) ->
+                transactions.initProducer("transaction-empty", Duration.ofHours(1), onSuccess, onFailure));
+        addPartitions(producer);
+        call((onSuccess, onFailure) ->
+                transactions.endTransaction(producer, true, () -> onSuccess.accept(true), onFailure));
+
+        try (Admin admin = kafka.createAdmin()) {
+            await().untilAsserted(() -> assertThat(admin.describeTransactions(List.of(producer.transactionalId()))
+                            .description(producer.transactionalId())
+                            .get())
+                    .returns(TransactionState.COMPLETE_COMMIT, TransactionDescription::state)
+                    .returns(900_000L, TransactionDescription::transactionTimeoutMs));
+        }
     }
 
     private TopicPartition createPartition(String topic) throws Exception {

@@ -3,7 +3,6 @@ package io.sitemirror.worker.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogBatch;
-import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
@@ -11,11 +10,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition that cannot be written is reported, delays no other partition, and resumes once the cause ends. */
 class BlockedPartitionTest extends SinkScenario {
@@ -101,25 +98,6 @@ class BlockedPartitionTest extends SinkScenario {
         assertThat(fixture.getLog(1).getBatches(0, 100))
                 .filteredOn(LogBatch::isMarker)
                 .hasSize(expectedMarkerCount);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void blocksOnForeignRecordUntilDeletedOrAccepted(boolean deleted) {
-        fixture.startOwner();
-        copyRecords(2);
-        long offset = fixture.getLog(0).appendRecords(List.of(new LogRecord(0, 1, null, null, new Header[0])));
-        copyRecords(1);
-
-        assertOnlyFirstPartitionBlocked("Another application", "offset " + offset);
-
-        if (deleted) {
-            fixture.getLog(0).deleteRecordsBefore(offset + 1);
-        } else {
-            setRule("paused: true");
-            setRule("paused: false");
-        }
-        assertResumes();
     }
 
     private void assertOnlyFirstPartitionBlocked(String... expectedCause) {

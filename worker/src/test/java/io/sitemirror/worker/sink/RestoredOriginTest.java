@@ -152,6 +152,47 @@ class RestoredOriginTest extends LinkedSinkScenario {
         assertThat(target.problems.getProblems()).isEmpty();
     }
 
+    @Test
+    void reportsNothingIfANewReplicaLacksAnEpochThatCompactionEmptied() {
+        copyInitialRecords("compact", 5);
+        origin.electLeader();
+        appendRecords(3);
+        assertEachRecordIsCopiedOnce();
+        origin.electLeader();
+        appendRecords(3);
+        origin.removeLeaderEpoch(1);
+
+        assertEachRecordIsCopiedOnce();
+        assertThat(target.problems.getProblems()).isEmpty();
+    }
+
+    @Test
+    void reportsNothingIfAnIdleCopyExpiresBeforeItsOrigin() {
+        copyInitialRecords("delete", 5);
+        for (int takeover = 0; takeover < 3; takeover++) {
+            copy.deleteRecordsBefore(copy.getEndOffset());
+            assertEachRecordIsCopiedOnce();
+        }
+        assertThat(target.problems.getProblems()).isEmpty();
+    }
+
+    @Test
+    void copiesTheRecordsOfAnEarlierEpochThatReplaceThoseOfACompactedTopic() {
+        copyInitialRecords("compact", 5);
+        origin.electLeader();
+        appendRecords(3);
+        assertEachRecordIsCopiedOnce();
+        origin.restoreSnapshot(5);
+        origin.removeLeaderEpoch(1);
+        appendRecords(4);
+        origin.electLeader();
+        origin.electLeader();
+        origin.removeLeaderEpoch(1);
+
+        assertEachRecordIsCopiedOnce();
+        assertProblem(PartitionProblems.ORIGIN_DIVERGED, "offsets 5 to 7");
+    }
+
     private void appendTombstone() {
         origin.appendRecords(List.of(new LogRecord(0, recordCount++, ByteBuffer.allocate(1), null, new Header[0])));
     }

@@ -6,6 +6,7 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.feed.OriginFeed;
+import io.sitemirror.worker.kafka.TransactionClient;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -18,11 +19,13 @@ import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.SimulatedProcess;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -101,6 +104,25 @@ final class SinkFixture {
         owners.addAll(Collections.nCopies(shardCount, worker.membership().getSelf()));
         worker.membership().refreshView();
         return worker;
+    }
+
+    /** Passes each transaction request's method name and arguments to {@code filter}, which decides whether to send it. */
+    void interceptTransactions(BiPredicate<String, Object[]> filter) {
+        contextDecorator = context -> new SinkContext(
+                context.scheduler(),
+                context.producer(),
+                (TransactionClient) Proxy.newProxyInstance(
+                        TransactionClient.class.getClassLoader(),
+                        new Class<?>[] {TransactionClient.class},
+                        (proxy, method, arguments) -> filter.test(method.getName(), arguments)
+                                ? method.invoke(context.transactions(), arguments)
+                                : null),
+                context.reader(),
+                context.feed(),
+                context.syncs(),
+                context.requirements(),
+                context.membership(),
+                context.problems());
     }
 
     void advanceMillis(long millis) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
 import io.sitemirror.worker.sink.fence.MarkerWriter;
 import io.sitemirror.worker.sink.fence.SinkShardId;
@@ -13,6 +15,7 @@ import io.sitemirror.worker.testing.SimulatedLog.Health;
 import io.sitemirror.worker.testing.SimulatedTransactionCoordinator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -23,6 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.header.Header;
 
 /** One seeded run. Each copy must be a prefix of its origin throughout, and equal to it once the faults have ended. */
 final class SinkSimulation {
@@ -77,7 +81,7 @@ final class SinkSimulation {
     void runFaultsAndRecovery() {
         runFaults();
         endFaults();
-        fixture.assertCopiesComplete();
+        assertCopiesComplete();
         assertNoProblemRemains();
     }
 
@@ -117,12 +121,43 @@ final class SinkSimulation {
         if (mayNeedCompletion && coordinator.hasDroppedMarkers()) {
             return;
         }
+        assertNoRecordIsMissing();
+        assertNoProblemRemains();
+    }
+
+    private void assertCopiesComplete() {
+        assertNoRecordIsMissing();
+        fixture.assertCopiesComplete();
+    }
+
+    private void assertNoRecordIsMissing() {
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             assertThat(assertCopyIsPrefix(partition))
                     .as("missing records after %s, with %s", describeLog(partition), fixture.problems.getProblems())
                     .isZero();
         }
-        assertNoProblemRemains();
+    }
+
+    /** Adds the expiry of transactional IDs, records of another application, and takeovers of all shards at once. */
+    void runWithExpiringIds() {
+        maxViewDelayMs = 20_000;
+        maxPauseMs = 30_000;
+        stepCount = 60;
+        additionalFault = () -> {
+            switch (random.nextInt(12)) {
+                case 0 -> fixture.cluster.getCoordinator().expireTransactionalIds();
+                case 1 ->
+                    fixture.getLog(random.nextInt(PARTITION_COUNT))
+                            .appendRecords(List.of(new LogRecord(0, 1, null, null, new Header[0])));
+                case 2 -> fixture.advanceMillis(random.nextInt(15_000));
+                case 3 -> assignAllShards();
+                default -> {}
+            }
+        };
+        runFaults();
+        fixture.advanceMillis(maxPauseMs);
+        endFaults();
+        assertCopiesComplete();
     }
 
     private void endFaults() {
@@ -209,8 +244,18 @@ final class SinkSimulation {
                 .forEach(this::assignShard);
     }
 
+    /** A worker that gets several shards at once claims their partitions. */
+    private void assignAllShards() {
+        Collections.fill(fixture.owners, chooseFrom(workers).membership().getSelf());
+        scheduleViewUpdates();
+    }
+
     private void assignShard(int shard) {
         fixture.owners.set(shard, chooseFrom(workers).membership().getSelf());
+        scheduleViewUpdates();
+    }
+
+    private void scheduleViewUpdates() {
         workers.forEach(
                 worker -> scheduleWithin(random.nextBoolean() ? 10 : maxViewDelayMs, worker.membership()::refreshView));
     }
@@ -237,9 +282,12 @@ final class SinkSimulation {
     /** Lists each batch as producer ID, epoch and origin offsets; a marker has no offsets. */
     private String describeLog(int partition) {
         return fixture.getLog(partition).getBatches(0, Integer.MAX_VALUE).stream()
-                .map(batch -> batch.producerId() + "/" + batch.producerEpoch()
+                .map(batch -> (batch.kind() == LogBatch.Kind.ABORT_MARKER ? "abort:" : "") + batch.producerId() + "/"
+                        + batch.producerEpoch()
                         + batch.readRecords().stream()
-                                .map(record -> SinkFixture.decodeHeader(record).offset())
+                                .map(record -> record.headers().length == 0
+                                        ? -1
+                                        : SinkFixture.decodeHeader(record).offset())
                                 .toList())
                 .collect(Collectors.joining(" "));
     }

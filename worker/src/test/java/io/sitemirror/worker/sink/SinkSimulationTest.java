@@ -2,12 +2,10 @@ package io.sitemirror.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sitemirror.worker.kafka.TransactionClient;
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.testing.Seeds;
-import java.lang.reflect.Proxy;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,48 +21,30 @@ class SinkSimulationTest {
     }
 
     @Test
+    void copiesEveryRecordOnceAndInOrderDespiteExpiredIdsAndForeignRecords() {
+        Seeds.runAll(seed -> new SinkSimulation(seed, fixture -> {}).runWithExpiringIds());
+    }
+
+    @Test
     void formerOwnerDoesNotReportSuccessorWithNewProducerIdAsForeign() {
         new SinkSimulation(8957, fixture -> {}).runFaultsAndRecovery();
     }
 
     @Test
     void detectsDuplicatesIfMarkersFenceNoProducer() {
-        AtomicLong nextSuffix = new AtomicLong();
-        assertSimulationFails(transactionalId -> transactionalId + nextSuffix.incrementAndGet());
+        assertSimulationFails(producer -> !producer.transactionalId().contains("backfill"));
     }
 
     @Test
     void detectsDuplicatesIfBackfillIdsAreNotFenced() {
-        AtomicLong nextSuffix = new AtomicLong();
-        assertSimulationFails(id -> id.contains("backfill") ? id + nextSuffix.incrementAndGet() : id);
+        assertSimulationFails(producer -> producer.transactionalId().contains("backfill"));
     }
 
-    private static void assertSimulationFails(UnaryOperator<String> renameTransactionalId) {
-        Consumer<SinkFixture> customizer = fixture -> fixture.contextDecorator = context -> new SinkContext(
-                context.scheduler(),
-                context.producer(),
-                renameTransactionalIds(context.transactions(), renameTransactionalId),
-                context.reader(),
-                context.feed(),
-                context.syncs(),
-                context.requirements(),
-                context.membership(),
-                context.problems());
+    private static void assertSimulationFails(Predicate<ProducerIdentity> isNeverFenced) {
+        Consumer<SinkFixture> customizer = fixture -> fixture.getLog(0).acceptFencedBatchesOf(isNeverFenced);
 
         assertThatThrownBy(() ->
                         LongStream.range(0, 1_000).forEach(seed -> new SinkSimulation(seed, customizer).runFaults()))
                 .hasMessageContaining("is not a prefix of its origin");
-    }
-
-    private static TransactionClient renameTransactionalIds(TransactionClient client, UnaryOperator<String> rename) {
-        return (TransactionClient) Proxy.newProxyInstance(
-                TransactionClient.class.getClassLoader(),
-                new Class<?>[] {TransactionClient.class},
-                (proxy, method, arguments) -> {
-                    if (arguments[0] instanceof String transactionalId) {
-                        arguments[0] = rename.apply(transactionalId);
-                    }
-                    return method.invoke(client, arguments);
-                });
     }
 }

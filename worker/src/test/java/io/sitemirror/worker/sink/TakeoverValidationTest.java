@@ -16,7 +16,6 @@ import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.SimulatedLog;
-import io.sitemirror.worker.testing.TestConfigs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,13 +64,7 @@ class TakeoverValidationTest {
         fixture.appendToAllPartitions(2);
         fixture.startOwner();
         fixture.advanceMillis(3_000);
-        assertOnlyProblem(PartitionProblems.BLOCKED);
-
-        for (boolean paused : List.of(true, false)) {
-            fixture.config.set(
-                    TestConfigs.createThreeSites("topics: {rules: [{pattern: orders, paused: " + paused + "}]}"));
-            fixture.advanceMillis(3_000);
-        }
+        assertOnlyProblem("foreign_records");
 
         assertThat(getCopiedOffsets()).filteredOn(offset -> offset != 500).containsExactly(0L, 1L, 2L, 3L, 4L);
     }

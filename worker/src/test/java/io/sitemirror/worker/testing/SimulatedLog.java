@@ -50,6 +50,7 @@ public final class SimulatedLog {
         final ArrayDeque<Entry> recentBatches = new ArrayDeque<>();
         short epoch;
         long lastTimestamp;
+        boolean hasMarker;
         long transactionStart = -1;
     }
 
@@ -65,6 +66,7 @@ public final class SimulatedLog {
     private long startOffset;
     private long endOffset;
     private int truncationEpoch;
+    private Predicate<ProducerIdentity> isNeverFenced = producer -> false;
 
     SimulatedLog(Scheduler clock, Uuid topicId) {
         this.clock = clock;
@@ -152,9 +154,11 @@ public final class SimulatedLog {
         if (batch.encodeBytes().remaining() > maxMessageBytes) {
             throw new RecordTooLargeException("The batch exceeds " + maxMessageBytes + " bytes.");
         }
-        checkEpoch(batch.producer());
+        if (!isNeverFenced.test(batch.producer())) {
+            checkEpoch(batch.producer());
+        }
         ProducerEntry state = producers.get(batch.producer().producerId());
-        if (state != null) {
+        if (state != null && !isFenced(batch.producer())) {
             int expectedSequence = 0;
             if (state.epoch == batch.producer().epoch()) {
                 for (Entry entry : state.recentBatches) {
@@ -194,6 +198,11 @@ public final class SimulatedLog {
     /** Rejects produce requests, but not markers, with {@code error} until it is set to null. */
     public void setAppendError(@Nullable KafkaException error) {
         appendError = error;
+    }
+
+    /** Disables fencing for the selected producers, so that a test can show that it finds their duplicates. */
+    public void acceptFencedBatchesOf(Predicate<ProducerIdentity> filter) {
+        isNeverFenced = filter;
     }
 
     public void setMaxMessageBytes(int size) {
@@ -260,6 +269,12 @@ public final class SimulatedLog {
                 !entry.batch().isMarker() && entry.batch().readRecords().isEmpty());
     }
 
+    /** Forgets {@code leaderEpoch}, as a new replica does if compaction has removed all of its batches. */
+    public void removeLeaderEpoch(int leaderEpoch) {
+        epochStarts.remove(leaderEpoch);
+        entries.removeIf(entry -> entry.batch().leaderEpoch() == leaderEpoch);
+    }
+
     /** Answers OffsetsForLeaderEpoch. */
     public LogPosition findEpochEnd(int leaderEpoch) {
         if (leaderEpoch == getLeaderEpoch()) {
@@ -314,7 +329,8 @@ public final class SimulatedLog {
                         state.recentBatches.isEmpty()
                                 ? 0
                                 : state.recentBatches.getLast().nextSequence(),
-                        state.transactionStart >= 0)));
+                        state.transactionStart >= 0,
+                        state.hasMarker)));
         return states;
     }
 
@@ -410,6 +426,7 @@ public final class SimulatedLog {
         }
         state.lastTimestamp = entry.timestamp();
         if (batch.isMarker()) {
+            state.hasMarker = true;
             state.transactionStart = -1;
         } else if (batch.kind() == LogBatch.Kind.NON_TRANSACTIONAL) {
             state.recentBatches.add(entry);

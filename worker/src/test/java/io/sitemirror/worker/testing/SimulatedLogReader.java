@@ -206,8 +206,10 @@ final class SimulatedLogReader implements LogReader {
             LogPosition end = position.leaderEpoch() == UNKNOWN_EPOCH || position.leaderEpoch() > log.getLeaderEpoch()
                     ? LogPosition.ofOffset(log.getEndOffset())
                     : log.findEpochEnd(position.leaderEpoch());
-            if (end.offset() < offset) {
-                return () -> continueAt(end, () -> listener.onTruncation(offset, end));
+            if (end.offset() < offset
+                    || (end.leaderEpoch() != UNKNOWN_EPOCH && end.leaderEpoch() < position.leaderEpoch())) {
+                LogPosition divergence = new LogPosition(end.leaderEpoch(), Math.min(end.offset(), offset));
+                return () -> continueAt(divergence, () -> listener.onTruncation(offset, divergence));
             }
             long startOffset = log.getStartOffset();
             if (offset < startOffset) {

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.testing;
 
 import io.sitemirror.worker.kafka.produce.AppendListener;
+import io.sitemirror.worker.kafka.produce.KnownLogEnd;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
@@ -58,7 +59,12 @@ final class SimulatedProduceClient implements ProduceClient {
             }
 
             @Override
-            public void append(ProduceBatch batch, AppendListener listener) {
+            public void append(ProduceBatch batch, KnownLogEnd knownEnd, AppendListener listener) {
+                long endOffset = findLog().map(SimulatedLog::getEndOffset).orElse(0L);
+                if (!knownEnd.permitsAppend(endOffset, process.getNanoTime())) {
+                    process.execute(() -> listener.onRejected(knownEnd.createError(endOffset)));
+                    return;
+                }
                 int leaderEpoch = findCurrentEpoch();
                 cluster.submitProduceRequest(() -> cluster.sendWrite(
                         process,

@@ -67,6 +67,13 @@ public final class SimulatedTransactionCoordinator {
         }
     }
 
+    /** Removes each idle transactional ID, as a short {@code transactional.id.expiration.ms} does. */
+    public void expireTransactionalIds() {
+        transactions
+                .values()
+                .removeIf(transaction -> transaction.partitions.isEmpty() && transaction.pendingMarkerCount == 0);
+    }
+
     /** Sets the probability that a partition is leaderless just when its marker is due. */
     public void setMarkerLossProbability(double probability) {
         markerLossProbability = probability;

@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link ProduceClient} for real brokers, confined to one event loop. */
 public final class BrokerProduceClient implements ProduceClient {
-    private static final long DEFAULT_PRODUCER_EXPIRATION_MS =
-            Duration.ofDays(1).toMillis();
+    private static final long MAX_PRODUCER_EXPIRATION_MS = Duration.ofDays(1).toMillis();
+
+    /** Assuming too short a time only moves more batches to backfill IDs. */
+    private static final long UNKNOWN_PRODUCER_EXPIRATION_MS =
+            Duration.ofMinutes(1).toMillis();
 
     private record QueueKey(int brokerId, boolean bulk) {}
 
@@ -36,7 +39,7 @@ public final class BrokerProduceClient implements ProduceClient {
     private final ConfigCache minInSyncReplicas;
     private final ConfigCache producerExpirations;
     private int metadataVersion;
-    private long producerExpirationMs = DEFAULT_PRODUCER_EXPIRATION_MS;
+    private long producerExpirationMs = UNKNOWN_PRODUCER_EXPIRATION_MS;
 
     public BrokerProduceClient(KafkaEventLoop eventLoop) {
         this.eventLoop = eventLoop;
@@ -47,7 +50,7 @@ public final class BrokerProduceClient implements ProduceClient {
                 eventLoop,
                 ConfigResource.Type.BROKER,
                 "producer.id.expiration.ms",
-                DEFAULT_PRODUCER_EXPIRATION_MS,
+                UNKNOWN_PRODUCER_EXPIRATION_MS,
                 this::updateProducerExpiration);
         metadata.addUpdateListener(this::onMetadataUpdate);
     }
@@ -70,7 +73,7 @@ public final class BrokerProduceClient implements ProduceClient {
     }
 
     private void updateProducerExpiration() {
-        long expirationMs = DEFAULT_PRODUCER_EXPIRATION_MS;
+        long expirationMs = Long.MAX_VALUE;
         for (Node broker : metadata.fetch().nodes()) {
             // Bootstrap addresses have negative IDs.
             Long value = broker.id() < 0 ? null : producerExpirations.getValue(broker.idString(), broker.id());
@@ -78,7 +81,9 @@ public final class BrokerProduceClient implements ProduceClient {
                 expirationMs = Math.min(expirationMs, value);
             }
         }
-        producerExpirationMs = expirationMs;
+        if (expirationMs < Long.MAX_VALUE) {
+            producerExpirationMs = Math.min(expirationMs, MAX_PRODUCER_EXPIRATION_MS);
+        }
     }
 
     private void onMetadataUpdate() {
@@ -97,6 +102,7 @@ public final class BrokerProduceClient implements ProduceClient {
         // Copies of fields of cachedState, whose boxed values cost several cache misses per append.
         private int leaderId = -1;
         private int leaderEpoch = -1;
+        private boolean underReplicated;
 
         Appender(TopicIdPartition partition) {
             this.partition = partition;
@@ -153,13 +159,18 @@ public final class BrokerProduceClient implements ProduceClient {
         }
 
         @Override
-        public void append(ProduceBatch batch, AppendListener listener) {
+        public void append(ProduceBatch batch, KnownLogEnd knownEnd, AppendListener listener) {
             refreshState();
+            if (underReplicated) {
+                // Only a replica outside the ISR can be elected uncleanly, and no broker setting bounds how soon.
+                continuity.discardEvidence();
+            }
             if (leaderId >= 0) {
                 queues.computeIfAbsent(
                                 new QueueKey(leaderId, batch.maxSize() >= MIN_BULK_BATCH_SIZE),
                                 key -> new ProduceQueue(eventLoop, key.brokerId(), key.bulk()))
-                        .add(new ProduceQueue.Append(partition, getLeaderEpoch(), continuity, batch, listener));
+                        .add(new ProduceQueue.Append(
+                                partition, getLeaderEpoch(), knownEnd, continuity, batch, listener));
             } else {
                 KafkaException error = requireNonNull(findWriteError());
                 eventLoop.execute(() -> listener.onRejected(error));
@@ -177,6 +188,8 @@ public final class BrokerProduceClient implements ProduceClient {
                         : null;
                 leaderId = cachedState == null ? -1 : cachedState.leaderId.orElse(-1);
                 leaderEpoch = cachedState == null ? -1 : cachedState.leaderEpoch.orElse(-1);
+                underReplicated =
+                        cachedState != null && cachedState.inSyncReplicaIds.size() < cachedState.replicaIds.size();
             }
         }
     }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.kafka.produce;
 
 import io.sitemirror.worker.kafka.EpochEndQuery;
 import io.sitemirror.worker.kafka.produce.ProduceQueue.Append;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One query for the leader epochs that {@link LogContinuity} requires before a produce request. */
 final class EpochConfirmation {
+    /** A later response is discarded, because the worker may have been paused since the broker sent it. */
+    static final Duration TIMEOUT = Duration.ofSeconds(4);
+
     private static final int MAX_QUEUED_APPEND_COUNT = 1_000;
 
     private final Map<TopicPartition, Append> queriedAppends = new HashMap<>();
@@ -35,7 +39,8 @@ final class EpochConfirmation {
             long nowNanos) {
         startNanos = nowNanos;
         Predicate<Append> isUnconfirmed = append -> append.batch().producer().producerId() >= 0
-                && (connectedNanos == null || !append.continuity().isConfirmed(connectedNanos, nowNanos));
+                && (connectedNanos == null
+                        || !append.continuity().isConfirmed(append.knownEnd(), connectedNanos, nowNanos));
         unconfirmedAppends = appends.stream().filter(isUnconfirmed).toList();
         if (!unconfirmedAppends.isEmpty()) {
             Stream.concat(
@@ -51,6 +56,10 @@ final class EpochConfirmation {
     /** Returns the request's appends that must wait for the response. */
     List<Append> getUnconfirmedAppends() {
         return unconfirmedAppends;
+    }
+
+    long getStartNanos() {
+        return startNanos;
     }
 
     OffsetsForLeaderEpochRequest.Builder createRequest() {

@@ -10,18 +10,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * When one appender last had evidence that its log had lost nothing.
  *
- * <p>A produce request has no leader epoch, and a log that has lost a producer's state accepts any sequence. A log loses acknowledged records only when its leader restarts, which ends that leader's connections, or loses leadership uncleanly, which takes a broker session timeout. A batch therefore needs evidence that is both newer than its connection and recent. See {@code journal/fencing.md}.
+ * <p>A produce request has no leader epoch, and a log that has lost a producer's state accepts any sequence. A log
+ * loses acknowledged records only when its leader restarts, which ends that leader's connections, or loses leadership
+ * uncleanly. A batch therefore needs evidence that is both newer than its connection and recent.
  */
 final class LogContinuity {
-    /** Below the default {@code broker.session.timeout.ms}. */
-    private static final long MAX_AGE_NANOS = Duration.ofSeconds(8).toNanos();
+    /** Older evidence could predate two elections, and a truncation and a catch-up between them. */
+    static final Duration MAX_AGE = Duration.ofSeconds(1);
 
     private boolean confirmed;
     private long confirmedNanos;
     private long endOffset;
+    private long confirmedEndOffset;
 
-    boolean isConfirmed(long connectedNanos, long nowNanos) {
-        return confirmed && confirmedNanos - connectedNanos >= 0 && nowNanos - confirmedNanos < MAX_AGE_NANOS;
+    boolean isConfirmed(KnownLogEnd knownEnd, long connectedNanos, long nowNanos) {
+        return confirmed
+                && confirmedNanos - connectedNanos >= 0
+                && nowNanos - confirmedNanos < MAX_AGE.toNanos()
+                && knownEnd.permitsAppend(confirmedEndOffset, nowNanos);
+    }
+
+    /** Makes the next batch wait for a query. */
+    void discardEvidence() {
+        confirmed = false;
     }
 
     /** Notes that the batch that was sent at {@code sentNanos} was appended and ends before {@code newEndOffset}. */
@@ -29,25 +40,27 @@ final class LogContinuity {
         confirmed = true;
         confirmedNanos = sentNanos;
         endOffset = newEndOffset;
+        confirmedEndOffset = newEndOffset;
     }
 
     /** Notes the answer to a query that was sent at {@code sentNanos}, if it shows that the log has lost nothing. */
     void recordEpochEnd(long sentNanos, @Nullable EpochEndOffset end) {
-        if (isIntact(end)) {
+        if (end != null && isIntact(end)) {
             confirmed = true;
+            confirmedEndOffset = end.endOffset();
             confirmedNanos = sentNanos;
         }
     }
 
     /** Evaluates the end of the expected leader epoch. After an error, the appender's user must read the log again. */
     @Nullable
-    KafkaException checkEpochEnd(@Nullable EpochEndOffset end) {
+    KafkaException checkEpochEnd(@Nullable EpochEndOffset end, KnownLogEnd knownEnd, long nowNanos) {
         Errors error = end == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.forCode(end.errorCode());
         if (end == null || error != Errors.NONE) {
             return error.exception();
         }
         if (isIntact(end)) {
-            return null;
+            return knownEnd.permitsAppend(end.endOffset(), nowNanos) ? null : knownEnd.createError(end.endOffset());
         }
         KafkaException failure = new InconsistentTopicIdException(
                 "The log ends at offset %d instead of %d in the same leader epoch, so its topic was recreated."

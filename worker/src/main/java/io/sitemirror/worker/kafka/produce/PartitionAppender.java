@@ -21,6 +21,14 @@ public interface PartitionAppender {
     @Nullable
     KafkaException findWriteError();
 
-    /** Sends {@code batch} once, and calls exactly one method of {@code listener}. An idempotent batch is rejected with a retriable error if the log may have lost records since {@link #getLeaderEpoch}. */
-    void append(ProduceBatch batch, AppendListener listener);
+    /**
+     * Sends {@code batch} once, and calls exactly one method of {@code listener}. An idempotent batch is rejected with
+     * a retriable error if the log may have lost records since {@link #getLeaderEpoch}, or unless {@code knownEnd}
+     * {@link KnownLogEnd#permitsAppend permits} it.
+     */
+    void append(ProduceBatch batch, KnownLogEnd knownEnd, AppendListener listener);
+
+    default void append(ProduceBatch batch, AppendListener listener) {
+        append(batch, KnownLogEnd.ANY, listener);
+    }
 }

@@ -23,6 +23,7 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -66,11 +67,12 @@ final class ProduceQueue {
     record Append(
             TopicIdPartition partition,
             int leaderEpoch,
+            KnownLogEnd knownEnd,
             LogContinuity continuity,
             ProduceBatch batch,
             AppendListener listener) {
         Append compressRecords() {
-            return new Append(partition, leaderEpoch, continuity, batch.compressRecords(), listener);
+            return new Append(partition, leaderEpoch, knownEnd, continuity, batch.compressRecords(), listener);
         }
     }
 
@@ -181,8 +183,7 @@ final class ProduceQueue {
             }
             EpochConfirmation confirmation = new EpochConfirmation(
                     appends.values(), unsentAppends, connectedNanos.get(connectionIndex), eventLoop.getNanoTime());
-            List<Append> unconfirmed = confirmation.getUnconfirmedAppends();
-            if (unconfirmed.isEmpty()) {
+            if (confirmation.getUnconfirmedAppends().isEmpty()) {
                 send();
                 return;
             }
@@ -190,19 +191,25 @@ final class ProduceQueue {
                     brokerId,
                     connectionIndex,
                     confirmation.createRequest(),
-                    response -> onEpochEnds(unconfirmed, confirmation.recordResponse(response)),
+                    response -> onEpochEnds(confirmation, confirmation.recordResponse(response)),
                     this::rejectAllAppends);
         }
 
-        private void onEpochEnds(List<Append> unconfirmed, Map<TopicPartition, EpochEndOffset> ends) {
+        private void onEpochEnds(EpochConfirmation confirmation, Map<TopicPartition, EpochEndOffset> ends) {
             if (brokers.isDisconnected(brokerId, connectionIndex)) {
                 rejectAllAppends(new DisconnectException("Broker " + brokerId + " closed the connection."));
                 return;
             }
+            if (eventLoop.getNanoTime() - confirmation.getStartNanos() > EpochConfirmation.TIMEOUT.toNanos()) {
+                rejectAllAppends(new TimeoutException("Broker %d took more than %d ms to confirm the log's end."
+                        .formatted(brokerId, EpochConfirmation.TIMEOUT.toMillis())));
+                return;
+            }
             connectedNanos.putIfAbsent(connectionIndex, eventLoop.getNanoTime());
-            for (Append append : unconfirmed) {
+            for (Append append : confirmation.getUnconfirmedAppends()) {
                 TopicPartition partition = append.partition().topicPartition();
-                KafkaException error = append.continuity().checkEpochEnd(ends.get(partition));
+                KafkaException error = append.continuity()
+                        .checkEpochEnd(ends.get(partition), append.knownEnd(), confirmation.getStartNanos());
                 if (error != null) {
                     appends.remove(partition);
                     brokers.getMetadata().requestUpdate(false);

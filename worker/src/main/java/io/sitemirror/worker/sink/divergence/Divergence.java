@@ -27,6 +27,11 @@ public record Divergence(
                 : record.leaderEpoch() < reported.leaderEpoch();
     }
 
+    /** A new replica learns the epochs from the batches that it fetches, so it lacks one that compaction has emptied. */
+    boolean mayLackOnlyTheEpoch() {
+        return !mayReuseEpochs() && reported.offset() == previous.offset();
+    }
+
     Divergence withoutEpoch() {
         return new Divergence(
                 previous, new OriginPosition(reported.topicId(), OriginPosition.UNKNOWN_EPOCH, reported.offset()));

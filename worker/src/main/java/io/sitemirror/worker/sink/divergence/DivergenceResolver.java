@@ -27,6 +27,9 @@ public final class DivergenceResolver implements Cancellable {
         /** Continues at the same position, which later subscriptions validate by {@code record}. */
         void acceptLastRecord(OtherLastRecord record, boolean verified);
 
+        /** Continues at {@code position}, which has the same offset and an earlier leader epoch. */
+        void replaceLeaderEpoch(OriginPosition position, @Nullable RecordFingerprint lastCommonRecord);
+
         /** Continues at {@code resumePosition}, and reports the origin's loss of the given offsets. */
         void resolveDivergence(
                 OriginPosition resumePosition,
@@ -40,6 +43,7 @@ public final class DivergenceResolver implements Cancellable {
     private final Copy copy;
     private final Runnable beforeResolution;
     private @Nullable DivergenceSearch search;
+    private Cancellable probe = () -> {};
 
     public DivergenceResolver(SearchScope scope, Subscriber subscriber, Copy copy, Runnable beforeResolution) {
         this.scope = scope;
@@ -53,20 +57,36 @@ public final class DivergenceResolver implements Cancellable {
         startSearch(divergence, result -> {
             if (otherLastRecord != null) {
                 compareRecords(divergence.previous(), otherLastRecord, result.lastCommonRecord());
-                return;
+            } else if (copy.compacted()
+                    && divergence.mayLackOnlyTheEpoch()
+                    && result.resumePosition().offset() < divergence.previous().offset()) {
+                probe = new EmptyRangeProbe(scope, result.resumePosition(), divergence.reported(), end -> {
+                    if (end.isPresent()) {
+                        beforeResolution.run();
+                        subscriber.replaceLeaderEpoch(end.get(), result.lastCommonRecord());
+                    } else {
+                        rewindSubscriber(divergence, result);
+                    }
+                });
+            } else {
+                rewindSubscriber(divergence, result);
             }
-            beforeResolution.run();
-            subscriber.resolveDivergence(
-                    result.resumePosition(),
-                    result.lastCommonRecord(),
-                    result.firstLostOffset(),
-                    divergence.previous().offset());
         });
+    }
+
+    private void rewindSubscriber(Divergence divergence, DivergenceSearch.Result result) {
+        beforeResolution.run();
+        subscriber.resolveDivergence(
+                result.resumePosition(),
+                result.lastCommonRecord(),
+                result.firstLostOffset(),
+                divergence.previous().offset());
     }
 
     @Override
     public void cancel() {
         Objects.requireNonNull(search).cancel();
+        probe.cancel();
     }
 
     private void startSearch(Divergence divergence, Consumer<DivergenceSearch.Result> onResult) {

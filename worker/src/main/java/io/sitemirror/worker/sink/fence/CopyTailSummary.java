@@ -10,6 +10,8 @@ import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +19,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * A summary of a copy from its last copied batch on, built by adding batches in log order.
  *
- * <p>An origin header does not make a batch a copied one: an application can forward the header, and a log that lost its tail can accept a batch after a gap. A copied batch follows, with no other copied batch in between, a claim marker, or a marker or a copied batch of the same producer ID and epoch. Where retention or compaction has removed that predecessor, any marker of the producer ID suffices, because no stock producer writes both markers and non-transactional batches.
+ * <p>An origin header does not make a batch a copied one: an application can forward the header, and a log that lost
+ * its tail can accept a batch after a gap. A copied batch follows, with no other copied batch in between, a claim
+ * marker, or a marker or a copied batch of the same producer ID and epoch. Where retention or compaction has removed
+ * that predecessor, any marker of the producer ID suffices, because no stock producer writes both markers and
+ * non-transactional batches.
  */
 public final class CopyTailSummary {
-    private record Producer(long id, short epoch) {}
+    record Producer(long id, short epoch) {}
 
     private final Set<Long> unfencedProducerIds = new HashSet<>();
     private final Set<Long> markerProducerIds = new HashSet<>();
     private final Set<Producer> markersAfterLastBatch = new HashSet<>();
+    /** The markers, except claims, after the last batch that was known to be a sink's when it was added. */
+    private final Set<Producer> markersInLogOrder = new LinkedHashSet<>();
+
+    private final Set<Producer> markersAfterClaim = new HashSet<>();
+    private final Set<Long> claimedProducerIds = new HashSet<>();
+    private final Set<Long> foreignProducerIds = new HashSet<>();
+    /** The producer IDs of all batches that have origin headers but no valid predecessor. */
+    private final Set<Long> rejectedProducerIds = new HashSet<>();
     /** The initial sequences of the claim markers after the last batch. */
     private final Set<Integer> claimSequences = new HashSet<>();
     /** By producer ID, the last offset of the batches that have origin headers but no valid predecessor. */
@@ -33,6 +47,9 @@ public final class CopyTailSummary {
     private final boolean startsCopy;
     private final long misplacedOffset;
     private @Nullable Producer lastProducer;
+    /** The producer of the batch before {@link #identifiedEndOffset}, or else that of a marker at offset 0. */
+    private @Nullable Producer identifiedProducer;
+
     private @Nullable OriginHeader lastHeader;
     private @Nullable RecordFingerprint lastRecord;
     private long nextOffset;
@@ -49,20 +66,20 @@ public final class CopyTailSummary {
      * Starts a summary at {@code startOffset}.
      *
      * @param startsCopy whether no sink has written below {@code startOffset}
+     * @param knownProducerIds producer IDs that have written markers, or that are known to be a sink's
      * @param misplacedOffset base offset of a batch that is known to follow a gap, or -1
      */
-    CopyTailSummary(long startOffset, boolean startsCopy, long primaryProducerId, long misplacedOffset) {
+    CopyTailSummary(long startOffset, boolean startsCopy, Set<Long> knownProducerIds, long misplacedOffset) {
         this.startsCopy = startsCopy;
         this.misplacedOffset = misplacedOffset;
         nextOffset = startOffset;
         complete = startOffset == 0;
-        markerProducerIds.add(primaryProducerId);
+        markerProducerIds.addAll(knownProducerIds);
     }
 
     /** Starts a summary as if the batch of {@code stored} and its predecessor had been added. */
-    CopyTailSummary(StoredTail stored, long primaryProducerId) {
-        this(stored.end().offset(), false, primaryProducerId, -1);
-        markerProducerIds.add(stored.producerId());
+    CopyTailSummary(StoredTail stored, Set<Long> knownProducerIds) {
+        this(stored.end().offset(), false, knownProducerIds, -1);
         setLastBatch(new Producer(stored.producerId(), stored.producerEpoch()));
         addProducer(stored.producerId(), stored.producerEpoch());
         predecessorUnread = false;
@@ -80,9 +97,23 @@ public final class CopyTailSummary {
             return;
         }
         if (batch.isMarker()) {
-            markerProducerIds.add(batch.producerId());
-            markersAfterLastBatch.add(new Producer(batch.producerId(), batch.producerEpoch()));
+            Producer producer = new Producer(batch.producerId(), batch.producerEpoch());
+            markerProducerIds.add(producer.id());
+            if (foreignProducerIds.contains(producer.id())) {
+                return;
+            }
+            if (batch.baseOffset() == 0) {
+                identifiedProducer = producer;
+            }
+            markersAfterLastBatch.add(producer);
+            if (markersInLogOrder.add(producer) && !claimSequences.isEmpty()) {
+                markersAfterClaim.add(producer);
+            }
             addProducer(batch.producerId(), batch.producerEpoch());
+            return;
+        }
+        if (batch.kind() == LogBatch.Kind.TRANSACTIONAL || batch.producerId() < 0) {
+            addForeignBatch(batch);
             return;
         }
         try (RecordIterator records = batch.openValidRecords()) {
@@ -91,7 +122,7 @@ public final class CopyTailSummary {
             if (record == null) {
                 entriesRemoved = true;
                 addProducer(batch.producerId(), batch.producerEpoch());
-            } else if (batch.kind() == LogBatch.Kind.TRANSACTIONAL || batch.producerId() < 0 || header == null) {
+            } else if (header == null) {
                 foreignOffset = batch.lastOffset();
             } else {
                 if (tryAddCopiedBatch(batch, header)) {
@@ -103,19 +134,50 @@ public final class CopyTailSummary {
                     }
                 } else {
                     unexpectedOffsets.put(batch.producerId(), batch.lastOffset());
+                    rejectedProducerIds.add(batch.producerId());
                 }
-                addProducer(batch.producerId(), batch.producerEpoch());
+                if (!isForeignProducer(batch.producerId())) {
+                    addProducer(batch.producerId(), batch.producerEpoch());
+                }
             }
         }
     }
 
-    public long getNextOffset() {
+    /** Returns whether the added batches show that {@code producerId} is another application's. */
+    boolean isForeignProducer(long producerId) {
+        return foreignProducerIds.contains(producerId)
+                || (rejectedProducerIds.contains(producerId) && !markerProducerIds.contains(producerId));
+    }
+
+    /** Returns the producer of the last copied batch, or else that of a marker at offset 0, or null. */
+    @Nullable
+    Producer getLastWriter() {
+        return isLastProducerIdentified() ? lastProducer : identifiedProducer;
+    }
+
+    /** Returns the distinct markers after the last copied batch in log order, without claims and foreign ones. */
+    List<Producer> getSinkMarkers() {
+        return markersInLogOrder.stream()
+                .filter(marker -> !foreignProducerIds.contains(marker.id()))
+                .toList();
+    }
+
+    boolean followsClaim(Producer marker) {
+        return markersAfterClaim.contains(marker);
+    }
+
+    long getNextOffset() {
         return nextOffset;
     }
 
     /** Returns whether the last copied batch, or the entry that validates it, may lie before the start offset. */
     boolean isPredecessorUnread() {
         return predecessorUnread;
+    }
+
+    /** Returns whether only a marker before the start offset can show if a batch after a claim is a sink's. */
+    boolean hasUnidentifiedClaim() {
+        return !markerProducerIds.containsAll(claimedProducerIds);
     }
 
     /** Returns whether a marker of {@code producer} follows the last copied batch. */
@@ -163,8 +225,18 @@ public final class CopyTailSummary {
         return unfencedProducerIds.remove(producerId);
     }
 
+    boolean isUnfencedProducer(long producerId) {
+        return unfencedProducerIds.contains(producerId);
+    }
+
     boolean hasUnfencedProducers() {
         return !unfencedProducerIds.isEmpty();
+    }
+
+    private void addForeignBatch(LogBatch batch) {
+        foreignOffset = batch.lastOffset();
+        foreignProducerIds.add(batch.producerId());
+        unfencedProducerIds.remove(batch.producerId());
     }
 
     private void addProducer(long producerId, short epoch) {
@@ -183,16 +255,26 @@ public final class CopyTailSummary {
             markerProducerIds.add(producer.id());
         }
         // A claim may continue the primary ID after a batch of a backfill ID.
+        boolean continuesClaim = !claimSequences.isEmpty()
+                && lastProducer != null
+                && (markerProducerIds.contains(producer.id()) || isLaterOriginRecord(firstHeader));
+        if (continuesClaim) {
+            claimedProducerIds.add(producer.id());
+        }
         boolean valid = startsClaim
-                || (!claimSequences.isEmpty() && lastProducer != null)
+                || continuesClaim
                 || markersAfterLastBatch.contains(producer)
                 || producer.equals(lastProducer)
+                // The last batch may be a foreign one that was accepted after a gap.
+                || (!isLastProducerIdentified()
+                        && (producer.equals(identifiedProducer) || markersInLogOrder.contains(producer)))
                 || (markerProducerIds.contains(producer.id()) && isNextOriginRecord(firstHeader));
-        boolean predecessorKnown = !entriesRemoved && (startsCopy || isLastProducerIdentified());
+        boolean predecessorKnown = !entriesRemoved && (lastProducer == null ? startsCopy : isLastProducerIdentified());
         if (batch.baseOffset() == misplacedOffset || (!valid && predecessorKnown)) {
             return false;
         }
         identifiedEndOffset = getCopiedEndOffset();
+        identifiedProducer = getLastWriter();
         predecessorUnread = !valid && !entriesRemoved;
         setLastBatch(producer);
         return true;
@@ -201,15 +283,23 @@ public final class CopyTailSummary {
     private void setLastBatch(Producer producer) {
         lastProducer = producer;
         lastBatchEndOffset = nextOffset;
-        foreignOffset = -1;
         entriesRemoved = false;
         complete = true;
-        claimSequences.clear();
         markersAfterLastBatch.clear();
         unexpectedOffsets.clear();
         if (isLastProducerIdentified()) {
             unfencedProducerIds.clear();
+            claimSequences.clear();
+            markersInLogOrder.clear();
+            markersAfterClaim.clear();
+            claimedProducerIds.clear();
         }
+    }
+
+    private boolean isLaterOriginRecord(OriginHeader header) {
+        return lastHeader != null
+                && header.topicId().equals(lastHeader.topicId())
+                && header.offset() > lastHeader.offset();
     }
 
     private boolean isNextOriginRecord(OriginHeader header) {

@@ -33,14 +33,13 @@ final class EpochFence implements Cancellable {
                 () -> cancelled, () -> startScanIfEpochIsUnused(states, endOffset), scope.onError()));
     }
 
-    /** A coordinator that lost its log's tail issues epochs again. The marker of an equal epoch fences nobody, and that of a lower one is rejected, after which the coordinator never completes the transaction. */
     private void startScanIfEpochIsUnused(Map<Long, ProducerState> states, long endOffset) {
         ProducerIdentity primary = writer.getIdentity();
-        ProducerState state = states.get(primary.producerId());
-        if (state != null && state.epoch() >= primary.epoch()) {
-            scope.restartProducerSession("already has producer epoch " + state.epoch());
+        if (ProducerState.isEpochUsed(states, primary)) {
+            scope.restartProducerSession("already has producer epoch " + primary.epoch() + " or a later one");
         } else {
-            operation = scanFactory.apply(new FencePlan(writer, primary, 0, primary.epoch() - 1, endOffset, null));
+            operation =
+                    scanFactory.apply(new FencePlan(writer, primary, 0, primary.epoch() - 1, endOffset, states, null));
         }
     }
 }

@@ -6,20 +6,61 @@ import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
-/** The I/O that a worker's fences share. All of it calls back on {@code scheduler}. */
-public record FenceContext(
-        Scheduler scheduler,
-        ProduceClient producer,
-        TransactionClient transactions,
-        LogReader reader,
-        SyncRecorder syncs) {
+/** The I/O and the state that a worker's fences share. Everything calls back on one scheduler. */
+public final class FenceContext {
+    /** An older claim ID may be stalled or expired. */
+    private static final Duration CLAIM_ID_REUSE_TIME = Duration.ofSeconds(2);
 
-    /**
-     * Returns both the age up to which a timestamp counts as recent and the interval between keep-alive markers. Their
-     * sum is half of the producer expiration; the other half is slack for clock skew and missed markers.
-     */
-    public Duration getRenewalInterval() {
-        return Duration.ofMillis(producer.getProducerExpirationMs() / 4);
+    final Scheduler scheduler;
+    final ProduceClient producer;
+    final TransactionClient transactions;
+    final LogReader reader;
+    final SyncRecorder syncs;
+    final TransactionLimiter limiter;
+
+    private final Set<TopicPartition> claimedPartitions = new HashSet<>();
+    private @Nullable MarkerWriter claimWriter;
+    private Set<ProducerSession> claimSessions = Set.of();
+    private long claimWriterNanos;
+
+    public FenceContext(
+            Scheduler scheduler,
+            ProduceClient producer,
+            TransactionClient transactions,
+            LogReader reader,
+            SyncRecorder syncs) {
+        this.scheduler = scheduler;
+        this.producer = producer;
+        this.transactions = transactions;
+        this.reader = reader;
+        this.syncs = syncs;
+        limiter = new TransactionLimiter(scheduler);
+    }
+
+    /** Returns a writer of claim markers that {@code partition} has not used. Partitions of all shards share it. */
+    MarkerWriter getUnusedClaimWriter(ProducerSession session, TopicPartition partition) {
+        long nowNanos = scheduler.getNanoTime();
+        if (claimWriter == null
+                || claimedPartitions.contains(partition)
+                || nowNanos - claimWriterNanos > CLAIM_ID_REUSE_TIME.toNanos()) {
+            Set<ProducerSession> sessions = new LinkedHashSet<>();
+            claimSessions = sessions;
+            claimWriter = new MarkerWriter(
+                    this,
+                    session.getShard().createClaimId(),
+                    MarkerWriter.Role.CLAIM,
+                    reason -> sessions.forEach(user -> user.restartProducerSession(reason)));
+            claimWriterNanos = nowNanos;
+            claimedPartitions.clear();
+        }
+        claimedPartitions.add(partition);
+        claimSessions.add(session);
+        return claimWriter;
     }
 }

@@ -1,6 +1,8 @@
 package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextSequence the base sequence of the first batch, or {@link #NO_SEQUENCE}
  * @param lastPredecessorEpoch the highest primary epoch whose backfill ID a predecessor may use
  * @param unfencedEndOffset the high watermark before the producer state was read and the marker was requested
+ * @param producerStates the producer states before the marker
  * @param claim null for a fence by a new epoch
  */
 record FencePlan(
@@ -19,6 +22,7 @@ record FencePlan(
         int nextSequence,
         int lastPredecessorEpoch,
         long unfencedEndOffset,
+        Map<Long, ProducerState> producerStates,
         @Nullable Claim claim) {
     /** A claim found no producer state, so its marker's offset determines the sequence. */
     static final int NO_SEQUENCE = -1;

@@ -1,11 +1,14 @@
 package io.sitemirror.worker.sink.fence;
 
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Write the marker of the {@link FencePlan}.
  *   <li>Read from the {@link StoredTail} up to that marker. If there is none, or the log no longer has it, read from the
  *       predecessor of the last copied batch, in growing windows.
- *   <li>Commit and read a marker of each backfill ID that is still at epoch 0 in that range. If a part of the range is gone, do that for the backfill IDs of the most recent epochs.
+ *   <li>Commit and read a marker of each backfill ID that is still at epoch 0 in that range. If a part of the range
+ *       is gone, do that for the backfill IDs of the most recent epochs.
  * </ol>
  *
  * <p>The range suffices. The writer of the last copied batch had fenced its predecessors, and a session uses its
@@ -36,25 +40,38 @@ public final class FenceScan extends LogScan {
     /**
      * A fenced partition.
      *
+     * @param ownEpochUnshared whether the session's own marker started the epoch, and no other owner has claimed it
+     * @param producer writes the first batch
      * @param end the position after the last fence marker, where no earlier session can append, except one batch after a claim
+     * @param lastRecord the last copied record, if the log or the offset syncs have it
      * @param writers the writers of the fence markers
      * @param deletedEndOffset the log start if retention has deleted entries that a sink may have written, otherwise 0
      */
     public record Result(
             FencePlan plan,
+            Predecessors predecessors,
+            boolean ownEpochUnshared,
+            ProducerIdentity producer,
             int nextSequence,
             LogPosition end,
             List<MarkerWriter> writers,
             CopyTailSummary tail,
+            @Nullable RecordFingerprint lastRecord,
             long deletedEndOffset) {}
 
     private final Set<MarkerWriter> writers = new LinkedHashSet<>();
+    private final Set<Long> knownProducerIds = new HashSet<>();
     private final FencePlan plan;
+    private final boolean predecessorUnfenced;
     private final MarkerWriter markerWriter;
     private final long unfencedEndOffset;
     private final long misplacedOffset;
     private final Consumer<Result> onFenced;
     private CopyTailSummary tail;
+    private @Nullable StoredTail storedTail;
+    private boolean markerCommitted;
+    private boolean ownEpochStarted;
+    private boolean ownEpochClaimed;
     private LogPosition fenceEnd = LogPosition.ofOffset(0);
     private long window = INITIAL_WINDOW;
     private long startOffset;
@@ -68,21 +85,40 @@ public final class FenceScan extends LogScan {
     private final long minStartOffset;
 
     FenceScan(
-            FenceScope scope, FencePlan plan, long misplacedOffset, long adoptedEndOffset, Consumer<Result> onFenced) {
+            FenceScope scope,
+            FencePlan plan,
+            long misplacedOffset,
+            long adoptedEndOffset,
+            boolean predecessorUnfenced,
+            Consumer<Result> onFenced) {
         super(scope, plan.primary());
         this.plan = plan;
         this.misplacedOffset = misplacedOffset;
         this.onFenced = onFenced;
         unfencedEndOffset = plan.unfencedEndOffset();
-        // If the copy lost adopted records, treating the remainder as foreign blocks it instead of leaving a gap.
-        minStartOffset = unfencedEndOffset < adoptedEndOffset ? 0 : adoptedEndOffset;
-        tail = new CopyTailSummary(0, true, -1, misplacedOffset);
+        this.predecessorUnfenced = predecessorUnfenced;
+        minStartOffset = adoptedEndOffset;
+        knownProducerIds.add(primary.producerId());
+        plan.producerStates().forEach((producerId, state) -> {
+            if (state.hasMarker()) {
+                knownProducerIds.add(producerId);
+            }
+        });
+        tail = new CopyTailSummary(0, true, knownProducerIds, misplacedOffset);
         markerWriter = plan.markerWriter();
         writers.add(markerWriter);
         setRead(markerWriter.requestMarker(
                 scope.appender(),
-                () -> scope.context().syncs().findStoredTail(scope.appender().getPartition(), this::readTail),
+                () -> {
+                    markerCommitted = true;
+                    scope.context().syncs.findStoredTail(scope.appender().getPartition(), this::readTail);
+                },
                 scope.onError()));
+    }
+
+    /** Returns whether the marker is committed, and the read has yet to reach the log's end. */
+    boolean isReading() {
+        return markerCommitted && !isAtLogEnd();
     }
 
     boolean hasReadMarker() {
@@ -113,6 +149,8 @@ public final class FenceScan extends LogScan {
         }
         firstBatchOffset = Math.min(firstBatchOffset, batch.baseOffset());
         tail.addBatch(batch);
+        ownEpochStarted |= scope.session().getPrimaryWriter().hasWritten(batch);
+        ownEpochClaimed |= ownEpochStarted && isOtherOwnersClaim(batch);
         // The marker that fences a backfill ID can be a delayed one of an earlier session.
         if (batch.isMarker()) {
             fenceEnd = new LogPosition(batch.leaderEpoch(), batch.lastOffset() + 1);
@@ -123,8 +161,12 @@ public final class FenceScan extends LogScan {
     void onLogEnd(LogChunk chunk) {
         boolean hasEarlierEntries =
                 storedEndOffset < 0 && startOffset > Math.max(minStartOffset, chunk.logStartOffset());
-        if (hasEarlierEntries
-                && (tail.isPredecessorUnread() || (backfillIdsFenced && tail.getCopiedEndOffset() == 0))) {
+        if (storedEndOffset >= 0 && tail.hasUnidentifiedClaim()) {
+            readWindowBefore(storedEndOffset);
+        } else if (hasEarlierEntries
+                && (tail.isPredecessorUnread()
+                        || tail.hasUnidentifiedClaim()
+                        || (backfillIdsFenced && tail.getCopiedEndOffset() == 0))) {
             window *= WINDOW_GROWTH_FACTOR;
             readWindowBefore(firstBatchOffset);
         } else if (!backfillIdsFenced) {
@@ -139,12 +181,66 @@ public final class FenceScan extends LogScan {
             openCursor(chunk.nextPosition());
         } else {
             cancel();
-            long deletedEndOffset = chunk.logStartOffset() > minStartOffset ? chunk.logStartOffset() : 0;
-            int nextSequence = plan.nextSequence() == FencePlan.NO_SEQUENCE
-                    ? PartitionClaim.getInitialSequence(firstMarkerOffset)
-                    : plan.nextSequence();
-            onFenced.accept(new Result(plan, nextSequence, fenceEnd, List.copyOf(writers), tail, deletedEndOffset));
+            Result result = createResult(chunk.logStartOffset() > minStartOffset ? chunk.logStartOffset() : 0);
+            FencePlan.Claim claim = plan.claim();
+            if (claim != null && !result.producer().equals(primary) && tail.getCopiedEndOffset() > unfencedEndOffset) {
+                claim.onConflict().run();
+            } else {
+                onFenced.accept(result);
+            }
         }
+    }
+
+    private Result createResult(long deletedEndOffset) {
+        Predecessors predecessors = findPredecessors(deletedEndOffset);
+        ProducerIdentity producer = primary;
+        int nextSequence = plan.nextSequence();
+        CopyTailSummary.Producer writer = predecessors.unfencedWriter();
+        if (writer != null) {
+            ProducerState state = plan.producerStates().get(writer.id());
+            producer = new ProducerIdentity(
+                    primary.transactionalId(), writer.id(), state == null ? writer.epoch() : state.epoch());
+            nextSequence = state == null ? FencePlan.NO_SEQUENCE : state.nextSequence();
+        }
+        StoredTail deletedTail = findDeletedTail(deletedEndOffset);
+        return new Result(
+                plan,
+                predecessors,
+                ownEpochStarted && !ownEpochClaimed && plan.nextSequence() == 0,
+                producer,
+                nextSequence == FencePlan.NO_SEQUENCE
+                        ? PartitionClaim.getInitialSequence(firstMarkerOffset)
+                        : nextSequence,
+                fenceEnd,
+                List.copyOf(writers),
+                tail,
+                deletedTail == null ? tail.getLastRecord() : deletedTail.lastRecord(),
+                deletedEndOffset);
+    }
+
+    private Predecessors findPredecessors(long deletedEndOffset) {
+        StoredTail deletedTail = findDeletedTail(deletedEndOffset);
+        CopyTailSummary.Producer lastWriter = deletedTail == null
+                ? tail.getLastWriter()
+                : new CopyTailSummary.Producer(deletedTail.producerId(), deletedTail.producerEpoch());
+        boolean writerUnknown = lastWriter == null
+                && deletedEndOffset > 0
+                && !plan.producerStates().containsKey(primary.producerId());
+        return Predecessors.find(
+                tail,
+                lastWriter,
+                plan,
+                producerId -> writers.stream().anyMatch(writer -> writer.hasProducerId(producerId)),
+                predecessorUnfenced || writerUnknown);
+    }
+
+    /** Returns the stored tail if retention has deleted its record and all later copied ones. */
+    private @Nullable StoredTail findDeletedTail(long deletedEndOffset) {
+        return storedTail != null
+                        && tail.getCopiedEndOffset() == 0
+                        && storedTail.end().offset() <= deletedEndOffset
+                ? storedTail
+                : null;
     }
 
     /** Returns whether {@code batch} leaves the plan valid. Otherwise it ends this scan. */
@@ -171,17 +267,20 @@ public final class FenceScan extends LogScan {
 
     private boolean mayChangePrimaryState(LogBatch batch) {
         return batch.lastOffset() >= unfencedEndOffset
-                && (batch.producerId() == primary.producerId()
-                        || !scope.session().hasProducerId(batch.producerId()));
+                && (batch.producerId() == primary.producerId() || isOtherOwnersClaim(batch));
     }
 
     private void readTail(@Nullable StoredTail stored) {
         if (isCancelled()) {
             return;
         }
+        storedTail = stored;
+        if (stored != null) {
+            knownProducerIds.add(stored.producerId());
+        }
         if (stored != null && misplacedOffset < 0 && canValidate(stored.end())) {
             storedEndOffset = stored.end().offset();
-            tail = new CopyTailSummary(stored, primary.producerId());
+            tail = new CopyTailSummary(stored, knownProducerIds);
             expectMarker(markerWriter);
             openCursor(stored.end());
         } else {
@@ -201,7 +300,8 @@ public final class FenceScan extends LogScan {
         startOffset = Math.max(minStartOffset, offset - window);
         firstBatchOffset = startOffset;
         backfillIdsFenced = false;
-        tail = new CopyTailSummary(startOffset, startOffset == minStartOffset, primary.producerId(), misplacedOffset);
+        ownEpochStarted = false;
+        tail = new CopyTailSummary(startOffset, startOffset == minStartOffset, knownProducerIds, misplacedOffset);
         expectMarker(markerWriter);
         openCursor(LogPosition.ofOffset(startOffset));
     }

@@ -26,7 +26,7 @@ public record FenceScope(ProducerSession session, PartitionAppender appender, Co
 
     Cancellable findHighWatermark(Consumer<Long> onResult) {
         return context()
-                .reader()
+                .reader
                 .listOffset(
                         appender.getPartition().topicPartition(),
                         LogReader.LATEST_TIMESTAMP,
@@ -36,6 +36,6 @@ public record FenceScope(ProducerSession session, PartitionAppender appender, Co
     }
 
     Cancellable findProducerStates(Consumer<Map<Long, ProducerState>> onResult) {
-        return context().reader().findProducerStates(appender.getPartition().topicPartition(), onResult, onError);
+        return context().reader.findProducerStates(appender.getPartition().topicPartition(), onResult, onError);
     }
 }

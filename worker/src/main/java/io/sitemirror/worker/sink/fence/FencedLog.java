@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.produce.AppendListener;
+import io.sitemirror.worker.kafka.produce.KnownLogEnd;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -29,16 +31,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Every entry below {@code end} has been appended or read here. An acknowledgement at another offset, a failure, a
- *       new leader epoch and a long pause each cause a {@link GapScan} before the next attempt.
+ *       new leader epoch and a failed check of the {@link KnownLogEnd} each cause a {@link GapScan}.
  *   <li>The primary ID writes only recent timestamps. After the first other batch, the backfill ID writes all batches.
  *   <li>A batch with an unknown outcome is sent again only while the broker is certain to deduplicate it: unchanged, with
  *       the primary ID and a recent timestamp. Otherwise the session ends, and its successor fences the attempt.
- *   <li>The first batch after a {@link PartitionClaim} counts only once it has been read, because the broker also acknowledges it if a predecessor's batch has the same sequences.
+ *   <li>The first batch after a {@link PartitionClaim} counts only once it has been read, because the broker also
+ *       acknowledges it if a predecessor's batch has the same sequences.
+ *   <li>The producer changes only in this order: an unfenced predecessor's, the claimed epoch, the session's epoch, the
+ *       backfill ID. Each change follows a marker of the new producer.
  * </ul>
  */
 public final class FencedLog implements AppendListener {
-    /** The backfill ID's own state may have expired, so after this idle time its writer looks for a successor first. */
-    private static final Duration MAX_BACKFILL_IDLE_TIME = Duration.ofSeconds(10);
+    /** A predecessor that no marker fences notices the claim in half of this time; the rest is for its last batch. */
+    private static final Duration UNFENCED_PREDECESSOR_DELAY = KnownLogEnd.MAX_CHECK_AGE.multipliedBy(2);
+
+    /** Markers are repeated only to make a fence last this long, because each one delays its segment's deletion. */
+    private static final Duration MIN_FENCE_DURATION = Duration.ofMinutes(15);
+
+    /** An idle log is read at this interval, which finds foreign records and truncations. */
+    private static final Duration IDLE_SCAN_INTERVAL = Duration.ofMinutes(10);
     /** The time within which a committed marker is normally readable. */
     private static final Duration MARKER_DELAY = Duration.ofMillis(500);
 
@@ -61,10 +72,17 @@ public final class FencedLog implements AppendListener {
     private final PartitionProblems problems;
     private final Listener listener;
     private final Set<MarkerWriter> fenceWriters;
-    private final ProducerIdentity primary;
-    private final boolean claimed;
+    private final Predecessors predecessors;
+    private final boolean ownEpochUnshared;
+    private final long fenceNanos;
+    private ProducerIdentity primary;
+    /** Whether the partition has yet to get the marker that starts the session's own epoch. */
+    private boolean claimed;
+
+    private boolean startingOwnEpoch;
     private ProducerIdentity producer;
     private LogPosition end;
+    private KnownLogEnd knownEnd;
     private long copiedEndOffset;
     private int nextSequence;
     private int verifiedLeaderEpoch;
@@ -93,10 +111,13 @@ public final class FencedLog implements AppendListener {
         this.scope = scope;
         this.problems = problems;
         this.listener = listener;
-        scheduler = scope.context().scheduler();
+        scheduler = scope.context().scheduler;
         fenceWriters = new LinkedHashSet<>(fence.writers());
         primary = fence.plan().primary();
-        producer = primary;
+        producer = fence.producer();
+        predecessors = fence.predecessors();
+        fenceNanos = scheduler.getNanoTime();
+        ownEpochUnshared = fence.ownEpochUnshared();
         nextSequence = fence.nextSequence();
         claimed = fence.plan().claim() != null;
         sequenceShared = claimed;
@@ -104,6 +125,7 @@ public final class FencedLog implements AppendListener {
             fenceWriters.remove(fence.plan().markerWriter());
         }
         end = fence.end();
+        knownEnd = new KnownLogEnd(end.offset(), fenceStartNanos);
         copiedEndOffset = fence.tail().getCopiedEndOffset();
         verifiedLeaderEpoch = end.leaderEpoch();
         operationStartNanos = fenceStartNanos;
@@ -131,21 +153,20 @@ public final class FencedLog implements AppendListener {
     /** Appends {@code records}, or does what must precede that and becomes idle without appending them. */
     public void appendRecords(PendingRecords records) {
         long nowNanos = scheduler.getNanoTime();
-        long idleNanos = nowNanos - operationStartNanos;
-        if (idleNanos > scope.context().getRenewalInterval().toNanos()
-                || (isBackfilling() && idleNanos > MAX_BACKFILL_IDLE_TIME.toNanos())) {
-            verifyLog();
+        Duration delay =
+                predecessors.fenced() ? Duration.ZERO : UNFENCED_PREDECESSOR_DELAY.minusNanos(nowNanos - fenceNanos);
+        boolean recent = isRecent(records.getMaxTimestamp());
+        if (delay.toNanos() > 0) {
+            scan = scheduler.schedule(delay, this::verifyLog);
         } else if (unreadEntriesRemoved) {
             scope.restartProducerSession("lost unread entries, which may have been a claim");
-        } else if (claimed && !isRecent(records.getMaxTimestamp())) {
-            listener.onFailure(new ConcurrentTransactionsException(
-                    "Records with old timestamps wait until Kafka completes the transaction of "
-                            + primary.transactionalId() + "."));
+        } else if (claimed && needsOwnEpoch(recent)) {
+            startOwnEpoch();
         } else if (primary.epoch() >= MarkerWriter.FIRST_RESERVED_EPOCH) {
             listener.onFailure(new TimeoutException(
                     "The shard needs a new producer ID, which requires all of its partitions to be writable."));
-        } else if (!isBackfilling() && !isRecent(records.getMaxTimestamp())) {
-            switchToBackfillId();
+        } else if (!claimed && !isBackfilling() && !recent) {
+            switchProducer(scope.session().getBackfillWriter(primary.producerId(), primary.epoch()), primary);
         } else if (isBackfilling() && producer.epoch() != 0) {
             scope.restartProducerSession("needs an unused backfill ID");
         } else {
@@ -155,13 +176,21 @@ public final class FencedLog implements AppendListener {
             operationStartNanos = nowNanos;
             pendingRecords = records;
             pendingBatch = records.createBatch(producer, nextSequence);
-            scope.appender().append(pendingBatch, this);
+            scope.appender().append(pendingBatch, knownEnd, this);
         }
     }
 
-    /** Repeats the fence markers before the broker expires them or their transactional IDs. */
-    public void renewMarkersIfDue(long nowNanos, Duration renewalInterval) {
-        if (nowNanos - renewalNanos >= renewalInterval.toNanos()) {
+    /** Does the periodic work, after which the caller checks {@link #needsVerification}. */
+    public void runMaintenance(long nowNanos) {
+        verificationRequired |= nowNanos - operationStartNanos > IDLE_SCAN_INTERVAL.toNanos();
+        if (startingOwnEpoch && scope.session().isPrimaryStalled()) {
+            startingOwnEpoch = false;
+            scan.cancel();
+            verifyLog();
+        }
+        Duration renewalInterval = getMaxTimestampAge();
+        if (nowNanos - renewalNanos >= renewalInterval.toNanos()
+                && nowNanos - fenceNanos < MIN_FENCE_DURATION.toNanos()) {
             renewalNanos = nowNanos;
             renewals.forEach(Cancellable::cancel);
             Runnable onCommit = () -> scheduler.schedule(MARKER_DELAY, () -> verificationRequired = true);
@@ -186,6 +215,7 @@ public final class FencedLog implements AppendListener {
             appendLeaderEpoch = verifiedLeaderEpoch;
             completeBatch(baseOffset);
             end = LogPosition.ofOffset(copiedEndOffset);
+            knownEnd = new KnownLogEnd(copiedEndOffset, operationStartNanos);
             listener.onIdle(copiedEndOffset, verifiedLeaderEpoch);
         } else if (baseOffset >= end.offset()) {
             scanLog(baseOffset);
@@ -210,6 +240,8 @@ public final class FencedLog implements AppendListener {
                 || error instanceof OutOfOrderSequenceException
                 || (outcomeUnknown && !(error instanceof RetriableException))) {
             scope.restartProducerSession("rejected a batch: " + error.getMessage());
+        } else if (error instanceof OffsetNotAvailableException) {
+            verifyLog();
         } else {
             verificationRequired |= error instanceof RetriableException;
             listener.onFailure(error);
@@ -227,7 +259,7 @@ public final class FencedLog implements AppendListener {
 
     /** Reads the log after {@code end}. {@code acknowledgedOffset} is the broker's answer to the pending batch, or -1. */
     private void scanLog(long acknowledgedOffset) {
-        scan = startScan(result -> onScanned(result, acknowledgedOffset));
+        scan = startScan(primary, sequenceShared, result -> onScanned(result, acknowledgedOffset));
     }
 
     /** An incomplete transaction or an unavailable coordinator does not stop a partition that is already fenced. */
@@ -237,12 +269,43 @@ public final class FencedLog implements AppendListener {
         }
     }
 
-    private void switchToBackfillId() {
-        MarkerWriter writer = scope.session().getBackfillWriter(primary.producerId(), primary.epoch());
-        GapScan gapScan = startScan(result -> {
-            unreadEntriesRemoved |= result.entriesRemoved();
-            producer = writer.getIdentity();
-            nextSequence = 0;
+    private boolean needsOwnEpoch(boolean timestampsRecent) {
+        if (producer.producerId() != primary.producerId()) {
+            // Only a batch with its sequence excludes a predecessor that no marker can fence.
+            return !sequenceShared && (!timestampsRecent || scope.session().isPrimaryAvailable());
+        }
+        // The coordinator must confirm a producer ID that may have been replaced.
+        return !timestampsRecent
+                || !(predecessors.primaryIsLast() || scope.session().isStalledProducer(primary.producerId()));
+    }
+
+    private void startOwnEpoch() {
+        MarkerWriter writer = scope.session().getPrimaryWriter();
+        if (!scope.session().isPrimaryAvailable()) {
+            listener.onFailure(new ConcurrentTransactionsException(
+                    "Records with old timestamps, or after another producer's marker, wait until Kafka completes the transaction of "
+                            + primary.transactionalId() + "."));
+        } else if (writer.hasProducerId(primary.producerId())
+                && (writer.getIdentity().epoch() > primary.epoch()
+                        || (writer.getIdentity().equals(primary) && (ownEpochUnshared || !sequenceShared)))) {
+            startingOwnEpoch = true;
+            switchProducer(writer, writer.getIdentity());
+        } else {
+            scope.restartProducerSession("needs an unused producer epoch");
+        }
+    }
+
+    /** Writes and reads a marker of {@code writer}, whose identity then writes the batches. */
+    private void switchProducer(MarkerWriter writer, ProducerIdentity newPrimary) {
+        GapScan gapScan = startScan(newPrimary, claimed, result -> {
+            if (!producer.equals(writer.getIdentity())) {
+                producer = writer.getIdentity();
+                nextSequence = 0;
+            }
+            primary = newPrimary;
+            claimed = false;
+            startingOwnEpoch = false;
+            sequenceShared = false;
             onScanned(result, -1);
         });
         fenceWriters.add(writer);
@@ -250,21 +313,22 @@ public final class FencedLog implements AppendListener {
         scan = gapScan;
     }
 
-    private GapScan startScan(Consumer<GapScan.Result> onResult) {
+    private GapScan startScan(ProducerIdentity scanPrimary, boolean shared, Consumer<GapScan.Result> onResult) {
         verificationRequired = false;
         verifiedLeaderEpoch = scope.appender().getLeaderEpoch();
         operationStartNanos = scheduler.getNanoTime();
         return new GapScan(
                 scope,
-                primary,
-                new GapScan.WriterState(producer, end, appendLeaderEpoch, pendingRecords, sequenceShared),
+                scanPrimary,
+                new GapScan.WriterState(
+                        producer, end, appendLeaderEpoch, pendingRecords, shared, predecessors.producerIds()),
                 onResult);
     }
 
     private void onScanned(GapScan.Result result, long acknowledgedOffset) {
-        unreadEntriesRemoved |= result.entriesRemoved() && !isBackfilling();
-        problems.addForeignRecord(result.foreignOffset());
-        problems.acceptForeignRecordsBefore(result.logStartOffset());
+        unreadEntriesRemoved |= result.entriesRemoved();
+        knownEnd = new KnownLogEnd(result.end().offset(), operationStartNanos);
+        problems.reportForeignRecord(result.foreignOffset());
         if (result.zombieOffset() >= 0) {
             problems.reportDuplicates(
                     "The broker had lost its producer state and accepted a fenced writer's batch, which ends at offset "
@@ -281,9 +345,9 @@ public final class FencedLog implements AppendListener {
         } else if (needsVerification()) {
             scanLog(acknowledgedOffset);
         } else if (acknowledgedOffset < 0
-                && !isBackfilling()
+                && producer.equals(primary)
                 && isRecent(requireNonNull(pendingRecords).getMaxTimestamp())) {
-            scope.appender().append(pendingBatch, this);
+            scope.appender().append(pendingBatch, knownEnd, this);
         } else {
             scope.restartProducerSession("has a batch with an unknown outcome that the broker might not deduplicate");
         }
@@ -301,12 +365,19 @@ public final class FencedLog implements AppendListener {
     }
 
     private boolean isBackfilling() {
-        return producer.producerId() != primary.producerId();
+        return !claimed && producer.producerId() != primary.producerId();
+    }
+
+    /**
+     * Returns both the age up to which a timestamp counts as recent and the interval between repeated markers. Their
+     * sum is half of the producer expiration; the other half is slack for clock skew and missed markers.
+     */
+    private Duration getMaxTimestampAge() {
+        return Duration.ofMillis(scope.context().producer.getProducerExpirationMs() / 4);
     }
 
     private boolean isRecent(long timestamp) {
         return timestamp
-                > scheduler.getCurrentTimeMillis()
-                        - scope.context().getRenewalInterval().toMillis();
+                > scheduler.getCurrentTimeMillis() - getMaxTimestampAge().toMillis();
     }
 }

@@ -39,13 +39,15 @@ final class GapScan extends LogScan {
      * @param appendLeaderEpoch the leader epoch that was verified before that batch was sent
      * @param pendingRecords the batch that {@code producer} may have appended
      * @param sequenceShared whether a predecessor may have used the sequence of that batch
+     * @param unfencedProducerIds the producer IDs of predecessors that could not be fenced
      */
     record WriterState(
             ProducerIdentity producer,
             LogPosition end,
             int appendLeaderEpoch,
             @Nullable PendingRecords pendingRecords,
-            boolean sequenceShared) {}
+            boolean sequenceShared,
+            Set<Long> unfencedProducerIds) {}
 
     private final Set<Long> markerProducerIds = new HashSet<>();
     private final WriterState writer;
@@ -90,14 +92,14 @@ final class GapScan extends LogScan {
         if (!knownEndConfirmed) {
             knownEndConfirmed = sameProducer && batch.lastOffset() == knownEnd.offset() - 1;
             abortUnlessConfirmed();
-            if (knownEndConfirmed && batch.isWrittenBy(primary) && batch.leaderEpoch() > writer.appendLeaderEpoch()) {
+            if (knownEndConfirmed && batch.leaderEpoch() > writer.appendLeaderEpoch()) {
                 abort("has its last batch in leader epoch " + batch.leaderEpoch()
                         + ", so it may follow a truncation and a claim");
             }
         } else if (sameProducer && pendingOffset < 0 && isPendingBatch(batch)) {
             pendingOffset = batch.baseOffset();
-        } else if (sameProducer && mayShareProducer()) {
-            abort("has a batch at offset " + batch.baseOffset() + " that may be another owner's");
+        } else if (sameProducer ? mayShareProducer() : isUnfencedEntry(batch)) {
+            abort("has an entry at offset " + batch.baseOffset() + " that may be another owner's");
         } else if (!batch.isMarker()
                 && (batch.producerId() == primary.producerId()
                         || scope.session().hasProducerId(batch.producerId()))) {
@@ -131,7 +133,12 @@ final class GapScan extends LogScan {
     }
 
     private boolean mayShareProducer() {
-        return writer.sequenceShared() || (entriesRemoved && writer.producer().equals(primary));
+        return writer.sequenceShared() || entriesRemoved;
+    }
+
+    private boolean isUnfencedEntry(LogBatch batch) {
+        return writer.unfencedProducerIds().contains(batch.producerId())
+                || (writer.sequenceShared() && !batch.isMarker() && batch.producerId() == primary.producerId());
     }
 
     private boolean isPendingBatch(LogBatch batch) {

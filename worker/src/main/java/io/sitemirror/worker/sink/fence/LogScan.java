@@ -1,14 +1,19 @@
 package io.sitemirror.worker.sink.fence;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 
@@ -17,13 +22,17 @@ import org.apache.kafka.common.KafkaException;
  * can miss a partition, so a marker counts only once it has been read, and is requested again until then.
  */
 abstract class LogScan implements LogListener, Cancellable {
-    private static final long INITIAL_MARKER_TIMEOUT_MS = 500;
-    private static final long MAX_MARKER_TIMEOUT_MS = 30_000;
+    private static final Duration INITIAL_MARKER_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration MAX_MARKER_TIMEOUT = Duration.ofSeconds(30);
 
     final FenceScope scope;
     final ProducerIdentity primary;
     private final Map<MarkerWriter, Cancellable> missingMarkers = new LinkedHashMap<>();
+    /** The applications whose transactional batches this scan has read. Their aborts are not claims. */
+    private final Set<Long> transactionalProducerIds = new HashSet<>();
+
     private Cancellable read = () -> {};
+    private boolean atLogEnd;
     private boolean cancelled;
 
     LogScan(FenceScope scope, ProducerIdentity primary) {
@@ -44,6 +53,8 @@ abstract class LogScan implements LogListener, Cancellable {
             } else {
                 if (batch.isMarker()) {
                     removeMissingMarker(batch);
+                } else if (batch.kind() == LogBatch.Kind.TRANSACTIONAL) {
+                    transactionalProducerIds.add(batch.producerId());
                 }
                 onBatch(batch);
             }
@@ -51,7 +62,8 @@ abstract class LogScan implements LogListener, Cancellable {
                 return;
             }
         }
-        if (missingMarkers.isEmpty() && chunk.nextPosition().offset() >= chunk.highWatermark()) {
+        atLogEnd = chunk.nextPosition().offset() >= chunk.highWatermark();
+        if (missingMarkers.isEmpty() && atLogEnd) {
             onLogEnd(chunk);
         }
     }
@@ -72,6 +84,16 @@ abstract class LogScan implements LogListener, Cancellable {
         return cancelled;
     }
 
+    final boolean isAtLogEnd() {
+        return atLogEnd;
+    }
+
+    final boolean isOtherOwnersClaim(LogBatch batch) {
+        return PartitionClaim.isClaimMarker(batch)
+                && !transactionalProducerIds.contains(batch.producerId())
+                && !scope.session().hasProducerId(batch.producerId());
+    }
+
     /** Cancels this scan and ends the session. */
     final void abort(String event) {
         cancel();
@@ -80,8 +102,7 @@ abstract class LogScan implements LogListener, Cancellable {
 
     /** Ends the session if {@code batch} is another one's claim marker, and returns whether it is. */
     final boolean abortIfClaimed(LogBatch batch) {
-        boolean claimed =
-                PartitionClaim.isClaimMarker(batch) && !scope.session().hasProducerId(batch.producerId());
+        boolean claimed = isOtherOwnersClaim(batch);
         if (claimed) {
             abort("was claimed by another owner at offset " + batch.baseOffset());
         }
@@ -95,44 +116,51 @@ abstract class LogScan implements LogListener, Cancellable {
     }
 
     final void openCursor(LogPosition position) {
+        atLogEnd = false;
         setRead(scope.context()
-                .reader()
+                .reader
                 .openCursor(scope.appender().getPartition(), position, IsolationLevel.READ_UNCOMMITTED, this));
     }
 
     /** Requests and requires a marker of {@code writer}. */
     final void requestMarker(MarkerWriter writer) {
-        commitMarker(writer, INITIAL_MARKER_TIMEOUT_MS);
+        commitMarker(writer, new Backoff(INITIAL_MARKER_TIMEOUT, MAX_MARKER_TIMEOUT));
     }
 
     /** Requires a marker of {@code writer} that has been committed already. */
     final void expectMarker(MarkerWriter writer) {
         if (!missingMarkers.containsKey(writer)) {
-            startMarkerTimeout(writer, INITIAL_MARKER_TIMEOUT_MS);
+            startMarkerTimeout(writer, new Backoff(INITIAL_MARKER_TIMEOUT, MAX_MARKER_TIMEOUT));
         }
     }
 
-    private void commitMarker(MarkerWriter writer, long timeoutMs) {
+    private void commitMarker(MarkerWriter writer, Backoff timeout) {
         missingMarkers.put(
                 writer,
-                writer.requestMarker(scope.appender(), () -> startMarkerTimeout(writer, timeoutMs), scope.onError()));
+                writer.requestMarker(scope.appender(), () -> startMarkerTimeout(writer, timeout), scope.onError()));
     }
 
-    private void startMarkerTimeout(MarkerWriter writer, long timeoutMs) {
-        missingMarkers.put(
-                writer,
-                scope.context()
-                        .scheduler()
-                        .schedule(
-                                Duration.ofMillis(timeoutMs),
-                                () -> commitMarker(writer, Math.min(2 * timeoutMs, MAX_MARKER_TIMEOUT_MS))));
+    private void startMarkerTimeout(MarkerWriter writer, Backoff timeout) {
+        missingMarkers.put(writer, scope.context().scheduler.schedule(timeout.getDelay(), () -> {
+            // The marker may be among the entries that a slow read has yet to deliver.
+            if (atLogEnd
+                    && scope.context().scheduler.getNanoTime() - writer.getProgressNanos()
+                            >= INITIAL_MARKER_TIMEOUT.toNanos()) {
+                timeout.nextDelay();
+                commitMarker(writer, timeout);
+            } else {
+                startMarkerTimeout(writer, timeout);
+            }
+        }));
     }
 
     private void removeMissingMarker(LogBatch marker) {
         missingMarkers.keySet().stream()
                 .filter(candidate -> candidate.hasWritten(marker))
                 .findFirst()
-                .map(missingMarkers::remove)
-                .ifPresent(Cancellable::cancel);
+                .ifPresent(writer -> {
+                    writer.recordProgress();
+                    requireNonNull(missingMarkers.remove(writer)).cancel();
+                });
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
+import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
@@ -33,29 +35,47 @@ public final class MarkerWriter {
     private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(200);
 
+    private static final Duration INITIAL_POLL_INTERVAL = Duration.ofMillis(5);
+
+    /** Keeps the coordinator's record of a transaction below 1 MB, also if each partition has its own topic. */
+    private static final int MAX_PARTITION_COUNT = 2_000;
+
+    enum Role {
+        /** Skips epoch 0, so that its batches differ from those of a backfill ID. */
+        PRIMARY,
+        BACKFILL,
+        /** Aborts its transactions. They cover many shards, so they need no permit of the {@link TransactionLimiter}. */
+        CLAIM
+    }
+
     private final Set<Request> requests = new LinkedHashSet<>();
     private final List<IdentityWaiter> identityWaiters = new ArrayList<>();
     private final FenceContext context;
     private final String transactionalId;
-    private final boolean commits;
+    private final Role role;
     private final Consumer<String> onEpochLost;
     private @Nullable ProducerIdentity identity;
+    private Cancellable permit = () -> {};
+    private Cancellable writabilityRetry = () -> {};
+    private long progressNanos;
     private boolean busy;
+    private boolean prepared;
     private boolean closed;
 
     /**
      * Starts to obtain an epoch.
      *
-     * @param commits whether the transactions are committed or aborted
      * @param onEpochLost receives the reason why the epoch became unusable
      */
-    MarkerWriter(FenceContext context, String transactionalId, boolean commits, Consumer<String> onEpochLost) {
+    MarkerWriter(FenceContext context, String transactionalId, Role role, Consumer<String> onEpochLost) {
         this.context = context;
         this.transactionalId = transactionalId;
-        this.commits = commits;
+        this.role = role;
         this.onEpochLost = onEpochLost;
+        recordProgress();
         initProducer(producer -> {
             identity = producer;
+            recordProgress();
             identityWaiters.forEach(waiter -> awaitIdentity(waiter.isCancelled(), waiter.callback(), waiter.onError()));
             identityWaiters.clear();
         });
@@ -73,6 +93,24 @@ public final class MarkerWriter {
         } else if (!isCancelled.getAsBoolean()) {
             callback.run();
         }
+    }
+
+    boolean hasIdentity() {
+        return identity != null;
+    }
+
+    /** Returns whether this writer waits for its epoch or for a transaction. */
+    boolean isWaiting() {
+        return identity == null || busy;
+    }
+
+    /** Returns when the coordinator last completed a step of this writer, or a partition read its marker. */
+    long getProgressNanos() {
+        return progressNanos;
+    }
+
+    void recordProgress() {
+        progressNanos = context.scheduler.getNanoTime();
     }
 
     boolean hasProducerId(long producerId) {
@@ -115,26 +153,65 @@ public final class MarkerWriter {
         });
     }
 
-    public void close() {
+    /** Commits a transaction without partitions, which writes no marker but keeps the coordinator from expiring the ID. */
+    void renewTransactionalId() {
+        if (!isWaiting()) {
+            busy = true;
+            Consumer<KafkaException> onFailure = error -> finishAttempt();
+            context.transactions.addPartitions(
+                    getIdentity(),
+                    List.of(),
+                    unused -> context.transactions.endTransaction(getIdentity(), true, this::finishAttempt, onFailure),
+                    onFailure);
+        }
+    }
+
+    void close() {
         closed = true;
+        permit.cancel();
         requests.clear();
     }
 
     private void initProducer(Consumer<ProducerIdentity> onSuccess) {
-        if (!closed) {
-            context.transactions().initProducer(transactionalId, TRANSACTION_TIMEOUT, onSuccess, error -> {
-                reportCoordinatorError(error);
-                context.scheduler().schedule(RETRY_BACKOFF, () -> initProducer(onSuccess));
-            });
+        if (closed) {
+            return;
         }
+        context.transactions.initProducer(
+                transactionalId,
+                TRANSACTION_TIMEOUT,
+                producer -> {
+                    if (role == Role.PRIMARY && producer.epoch() == 0) {
+                        initProducer(onSuccess);
+                    } else {
+                        onSuccess.accept(producer);
+                    }
+                },
+                error -> {
+                    reportCoordinatorError(error);
+                    // Nothing closes the writer of a claim ID.
+                    if (role != Role.CLAIM || !identityWaiters.isEmpty()) {
+                        context.scheduler.schedule(RETRY_BACKOFF, () -> initProducer(onSuccess));
+                    }
+                });
     }
 
     private void startTransaction() {
         if (!busy && !requests.isEmpty()) {
             busy = true;
-            context.producer()
-                    .refreshMetadata(() -> awaitIdentity(
-                            () -> closed, () -> addPartitions(List.copyOf(requests), Map.of()), error -> {}));
+            if (prepared) {
+                awaitCompletion(new Backoff(INITIAL_POLL_INTERVAL, RETRY_BACKOFF));
+            } else {
+                context.producer.refreshMetadata(() -> awaitIdentity(() -> closed, this::acquirePermit, error -> {}));
+            }
+        }
+    }
+
+    private void acquirePermit() {
+        Runnable transaction = () -> addPartitions(List.copyOf(requests), Map.of());
+        if (role == Role.CLAIM) {
+            transaction.run();
+        } else {
+            permit = context.limiter.acquirePermit(transaction);
         }
     }
 
@@ -145,40 +222,72 @@ public final class MarkerWriter {
             TopicPartition partition = request.appender.getPartition().topicPartition();
             KafkaException error =
                     rejections.containsKey(partition) ? rejections.get(partition) : request.appender.findWriteError();
-            if (error == null) {
+            if (error != null) {
+                request.onError.accept(error);
+            } else if (partitions.size() < MAX_PARTITION_COUNT) {
                 included.add(request);
                 partitions.add(partition);
-            } else {
-                request.onError.accept(error);
             }
         }
         if (included.isEmpty()) {
-            scheduleRetry();
+            // The request of a writable partition need not wait for the retry.
+            permit.cancel();
+            busy = false;
+            writabilityRetry.cancel();
+            writabilityRetry = context.scheduler.schedule(RETRY_BACKOFF, this::startTransaction);
             return;
         }
-        context.transactions()
-                .addPartitions(
-                        getIdentity(),
-                        partitions,
-                        newRejections -> {
-                            if (newRejections.isEmpty()) {
-                                context.transactions()
-                                        .endTransaction(
-                                                getIdentity(), commits, () -> onCommit(included), this::onFailure);
-                            } else {
-                                addPartitions(included, newRejections);
-                            }
-                        },
-                        this::onFailure);
+        context.transactions.addPartitions(
+                getIdentity(),
+                partitions,
+                newRejections -> {
+                    if (newRejections.isEmpty()) {
+                        recordProgress();
+                        context.transactions.endTransaction(
+                                getIdentity(), role != Role.CLAIM, () -> onCommit(included), this::onFailure);
+                    } else {
+                        addPartitions(included, newRejections);
+                    }
+                },
+                this::onFailure);
     }
 
     private void onCommit(List<Request> included) {
+        recordProgress();
         for (Request request : included) {
             if (requests.remove(request)) {
                 request.onCommit.run();
             }
         }
-        finishAttempt();
+        prepared = true;
+        awaitCompletion(new Backoff(INITIAL_POLL_INTERVAL, RETRY_BACKOFF));
+    }
+
+    /** Meanwhile, a partition that has requested its marker again reads the queued one, and cancels the request. */
+    private void awaitCompletion(Backoff pollInterval) {
+        if (closed) {
+            return;
+        }
+        context.scheduler.schedule(pollInterval.nextDelay(), () -> {
+            if (role == Role.CLAIM && requests.isEmpty()) {
+                finishAttempt();
+                return;
+            }
+            context.transactions.findPreparedTransaction(
+                    transactionalId,
+                    transaction -> {
+                        prepared = transaction.isPresent();
+                        if (prepared) {
+                            reportCoordinatorError(
+                                    new ConcurrentTransactionsException("Its last transaction is incomplete."));
+                            awaitCompletion(pollInterval);
+                        } else {
+                            recordProgress();
+                            finishAttempt();
+                        }
+                    },
+                    this::onFailure);
+        });
     }
 
     private void onFailure(KafkaException error) {
@@ -199,10 +308,12 @@ public final class MarkerWriter {
     }
 
     private void scheduleRetry() {
-        context.scheduler().schedule(RETRY_BACKOFF, this::finishAttempt);
+        permit.cancel();
+        context.scheduler.schedule(RETRY_BACKOFF, this::finishAttempt);
     }
 
     private void finishAttempt() {
+        permit.cancel();
         busy = false;
         startTransaction();
     }

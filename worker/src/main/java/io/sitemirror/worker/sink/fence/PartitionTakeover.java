@@ -1,12 +1,17 @@
 package io.sitemirror.worker.sink.fence;
 
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.runtime.Cancellable;
-import java.util.function.Function;
+import java.time.Duration;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.jspecify.annotations.Nullable;
 
 /** Fences or claims one partition, and then opens its offset syncs, which give the resume position. */
 public final class PartitionTakeover implements Cancellable {
+    private static final Duration ADOPTED_END_POLL_INTERVAL = Duration.ofSeconds(1);
+
     /** Receives the two steps' results. */
     public interface Listener {
         void onFenced(FenceScan.Result fence);
@@ -17,8 +22,16 @@ public final class PartitionTakeover implements Cancellable {
     private final FenceScope scope;
     private final Listener listener;
     private final long startNanos;
-    private final boolean claims;
-    private Cancellable operation;
+    private final long misplacedOffset;
+    private final long adoptedEndOffset;
+    private Cancellable operation = () -> {};
+    private Cancellable timer = () -> {};
+    private @Nullable ProducerIdentity primary;
+    private boolean started;
+    private boolean epochFenced;
+    private boolean claims;
+    private boolean claimsAsStalled;
+    private boolean predecessorUnfenced;
     private int fenceLeaderEpoch;
     private boolean scanned;
     private boolean recovered;
@@ -26,12 +39,15 @@ public final class PartitionTakeover implements Cancellable {
     public PartitionTakeover(FenceScope scope, long misplacedOffset, long adoptedEndOffset, Listener listener) {
         this.scope = scope;
         this.listener = listener;
-        startNanos = scope.context().scheduler().getNanoTime();
+        startNanos = scope.context().scheduler.getNanoTime();
         fenceLeaderEpoch = scope.appender().getLeaderEpoch();
-        claims = needsClaim();
-        Function<FencePlan, FenceScan> scanFactory =
-                plan -> new FenceScan(scope, plan, misplacedOffset, adoptedEndOffset, this::openSyncs);
-        operation = claims ? new PartitionClaim(scope, scanFactory) : new EpochFence(scope, scanFactory);
+        this.misplacedOffset = misplacedOffset;
+        this.adoptedEndOffset = adoptedEndOffset;
+        if (adoptedEndOffset > 0) {
+            checkAdoptedEnd();
+        } else {
+            startTakeover();
+        }
     }
 
     /** Returns whether the partition has the marker of the session's own epoch. */
@@ -45,12 +61,86 @@ public final class PartitionTakeover implements Cancellable {
             // The new leader may lack the marker that the recovery reads up to.
             return true;
         }
-        return claims ? !scope.session().isPrimaryStalled() : !scanned && needsClaim();
+        if (scope.session().isPrimaryStalled()) {
+            return started && !scanned && !claimsAsStalled && needsClaim();
+        }
+        // Only markers of the primary ID end a producer ID whose epochs are exhausted.
+        MarkerWriter writer = scope.session().getPrimaryWriter();
+        return claims
+                && (writer.isExhausted()
+                        || (primary != null
+                                && writer.hasIdentity()
+                                && (!writer.hasProducerId(primary.producerId())
+                                        || primary.epoch() >= MarkerWriter.FIRST_RESERVED_EPOCH)));
     }
 
     @Override
     public void cancel() {
         operation.cancel();
+        timer.cancel();
+    }
+
+    /** Copying continues after the adopted records, so it would leave a gap. A marker would hide that from a successor. */
+    private void checkAdoptedEnd() {
+        operation = scope.findHighWatermark(endOffset -> {
+            if (endOffset >= adoptedEndOffset) {
+                startTakeover();
+            } else {
+                scope.onError()
+                        .accept(new OffsetOutOfRangeException("The copy has lost its adopted offsets %d to %d."
+                                .formatted(endOffset, adoptedEndOffset - 1)));
+                operation = scope.context().scheduler.schedule(ADOPTED_END_POLL_INTERVAL, this::checkAdoptedEnd);
+            }
+        });
+    }
+
+    private void startTakeover() {
+        started = true;
+        if (needsClaim() || scope.session().prefersClaims()) {
+            startClaim();
+        } else {
+            startEpochFence();
+            timer = scope.context().scheduler.scheduleRepeatedly(PartitionClaim.COORDINATOR_TIMEOUT, () -> {
+                if (scope.session().getPrimaryWriter().hasIdentity()) {
+                    timer.cancel();
+                } else if (scope.appender().findWriteError() == null) {
+                    startClaim();
+                }
+            });
+        }
+    }
+
+    private void startClaim() {
+        cancel();
+        claims = true;
+        claimsAsStalled = scope.session().isPrimaryStalled();
+        operation = new PartitionClaim(scope, this::startScan, this::startEpochFence);
+    }
+
+    private void startEpochFence() {
+        cancel();
+        claims = false;
+        claimsAsStalled = false;
+        operation = new EpochFence(scope, this::startScan);
+    }
+
+    private FenceScan startScan(FencePlan plan) {
+        primary = plan.primary();
+        return new FenceScan(scope, plan, misplacedOffset, adoptedEndOffset, predecessorUnfenced, this::onScanned);
+    }
+
+    /** A predecessor that may have another producer ID needs both markers: it stops only at that of a claim. */
+    private void onScanned(FenceScan.Result fence) {
+        predecessorUnfenced =
+                !fence.predecessors().fenced() && fence.plan().primary().epoch() < MarkerWriter.FIRST_RESERVED_EPOCH;
+        epochFenced |= !claims;
+        if (predecessorUnfenced && !claims) {
+            startClaim();
+        } else if (predecessorUnfenced && !epochFenced && !claimsAsStalled) {
+            startEpochFence();
+        } else {
+            openSyncs(fence);
+        }
     }
 
     private boolean needsClaim() {
@@ -65,7 +155,7 @@ public final class PartitionTakeover implements Cancellable {
         LogPosition end = fence.end();
         fenceLeaderEpoch = Math.max(fenceLeaderEpoch, end.leaderEpoch());
         operation = scope.context()
-                .syncs()
+                .syncs
                 .open(
                         scope.appender().getPartition(),
                         end.offset() - 1,

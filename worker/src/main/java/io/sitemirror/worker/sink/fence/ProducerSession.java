@@ -1,10 +1,10 @@
 package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
-import java.util.ArrayDeque;
+import java.time.Duration;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,28 +17,40 @@ import org.apache.kafka.common.TopicPartition;
  * One epoch of a shard's primary transactional ID, and the backfill and claim IDs that it has initialized.
  *
  * <p>A broker expires a producer by its last batch's timestamp, and then accepts any epoch. The primary ID therefore
- * writes only batches with a recent timestamp. Other batches use a backfill ID that no other session writes records with, and only its epoch 0. A successor's marker for that ID thus stays its last entry, with a current timestamp. See {@code journal/producer-state-expiry.md}.
+ * writes only batches with a recent timestamp. Other batches use epoch 0 of a backfill ID that no other session writes
+ * records with. A successor's marker for that ID thus stays its last entry, with a current timestamp.
  */
 public final class ProducerSession {
+    private static final Duration ID_RENEWAL_INTERVAL = Duration.ofMinutes(5);
+
     private final Map<String, MarkerWriter> backfillWriters = new TreeMap<>();
-    private final Deque<MarkerWriter> claimWriters = new ArrayDeque<>();
-    private final Set<TopicPartition> lastClaimPartitions = new HashSet<>();
+    private final Set<MarkerWriter> claimWriters = new LinkedHashSet<>();
     private final Set<TopicPartition> writtenPartitions = new HashSet<>();
     private final FenceContext context;
     private final SinkShardId shard;
     private final TransactionMonitor monitor;
     private final Consumer<String> onEnd;
     private final MarkerWriter primaryWriter;
+    private final boolean claimsFirst;
+    private long idRenewalNanos;
     private boolean rotating;
     private boolean closed;
 
+    /** Starts a session. With {@code claimsFirst}, its takeovers share claim transactions with those of other shards. */
     public ProducerSession(
-            FenceContext context, SinkShardId shard, TransactionMonitor monitor, Consumer<String> onEnd) {
+            FenceContext context,
+            SinkShardId shard,
+            TransactionMonitor monitor,
+            boolean claimsFirst,
+            Consumer<String> onEnd) {
         this.context = context;
         this.shard = shard;
         this.monitor = monitor;
+        this.claimsFirst = claimsFirst;
         this.onEnd = onEnd;
-        primaryWriter = new MarkerWriter(context, shard.getTransactionalId(), true, this::restartProducerSession);
+        idRenewalNanos = context.scheduler.getNanoTime();
+        primaryWriter = new MarkerWriter(
+                context, shard.getTransactionalId(), MarkerWriter.Role.PRIMARY, this::restartProducerSession);
     }
 
     FenceContext getContext() {
@@ -57,17 +69,46 @@ public final class ProducerSession {
     MarkerWriter getBackfillWriter(long primaryProducerId, int primaryEpoch) {
         return backfillWriters.computeIfAbsent(
                 shard.getBackfillId(primaryProducerId, primaryEpoch),
-                transactionalId -> new MarkerWriter(context, transactionalId, true, this::restartProducerSession));
+                transactionalId -> new MarkerWriter(
+                        context, transactionalId, MarkerWriter.Role.BACKFILL, this::restartProducerSession));
     }
 
-    /** Returns a writer of claim markers that {@code partition} has not used. Partitions share it. */
     MarkerWriter getUnusedClaimWriter(TopicPartition partition) {
-        if (claimWriters.isEmpty() || lastClaimPartitions.contains(partition)) {
-            claimWriters.add(new MarkerWriter(context, shard.createClaimId(), false, this::restartProducerSession));
-            lastClaimPartitions.clear();
+        MarkerWriter writer = context.getUnusedClaimWriter(this, partition);
+        claimWriters.add(writer);
+        return writer;
+    }
+
+    boolean prefersClaims() {
+        return claimsFirst && !primaryWriter.isExhausted();
+    }
+
+    /** Returns whether the primary ID waits for its epoch or for a transaction. */
+    public boolean isPrimaryWaiting() {
+        return primaryWriter.isWaiting();
+    }
+
+    /** Returns whether the primary ID has an epoch with which it can write markers. */
+    boolean isPrimaryAvailable() {
+        return primaryWriter.hasIdentity() && !isPrimaryStalled();
+    }
+
+    /** Returns whether the coordinator has an incomplete transaction of the primary ID with {@code producerId}. */
+    boolean isStalledProducer(long producerId) {
+        ProducerIdentity stalled = monitor.getStalledProducer();
+        return stalled != null && stalled.producerId() == producerId;
+    }
+
+    /** Keeps the IDs that write records from expiring, because a successor cannot fence an expired one. */
+    public void renewTransactionalIdsIfDue(long nowNanos) {
+        if (nowNanos - idRenewalNanos >= ID_RENEWAL_INTERVAL.toNanos()) {
+            idRenewalNanos = nowNanos;
+            primaryWriter.renewTransactionalId();
+            backfillWriters.values().stream()
+                    .filter(writer ->
+                            writer.hasIdentity() && writer.getIdentity().epoch() == 0)
+                    .forEach(MarkerWriter::renewTransactionalId);
         }
-        lastClaimPartitions.add(partition);
-        return claimWriters.getLast();
     }
 
     /** Returns whether an incomplete transaction keeps the primary ID from writing markers. */
@@ -106,7 +147,7 @@ public final class ProducerSession {
 
     /** Ends this session in a later task, so that the shard is fenced again with a new epoch. */
     public void restartProducerSession(String reason) {
-        context.scheduler().execute(() -> {
+        context.scheduler.execute(() -> {
             if (!closed) {
                 onEnd.accept(reason);
             }
@@ -115,7 +156,8 @@ public final class ProducerSession {
 
     public void close() {
         closed = true;
-        streamWriters().forEach(MarkerWriter::close);
+        primaryWriter.close();
+        backfillWriters.values().forEach(MarkerWriter::close);
     }
 
     private Stream<MarkerWriter> streamWriters() {

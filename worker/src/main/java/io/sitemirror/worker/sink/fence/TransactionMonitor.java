@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink.fence;
 import io.sitemirror.worker.kafka.PreparedTransaction;
 import io.sitemirror.worker.kafka.PreparedTransactionMonitor;
 import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -11,15 +12,13 @@ import org.slf4j.LoggerFactory;
 /** Detects that Kafka does not complete a transaction of a shard's primary ID. A wrong result only costs time. */
 public final class TransactionMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionMonitor.class);
-    private static final long MIN_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-    private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(32).toNanos();
 
     private final PreparedTransactionMonitor monitor;
     private @Nullable PreparedTransaction stalledTransaction;
-    private long timeoutNanos = MIN_TIMEOUT_NANOS;
+    private final Backoff timeout = new Backoff(Duration.ofSeconds(2), Duration.ofSeconds(32));
 
     public TransactionMonitor(FenceContext context, String transactionalId) {
-        monitor = new PreparedTransactionMonitor(context.transactions(), context.scheduler(), transactionalId);
+        monitor = new PreparedTransactionMonitor(context.transactions, context.scheduler, transactionalId);
     }
 
     /** Returns the producer of a transaction that has been prepared for longer than the timeout, or null. */
@@ -33,9 +32,10 @@ public final class TransactionMonitor {
         if (stalledTransaction != null && !stalledTransaction.equals(monitor.getTransaction())) {
             stalledTransaction = null;
             // Otherwise a cluster whose transactions all exceed the timeout would never finish a fence.
-            timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
+            timeout.nextDelay();
             LOG.info("Kafka has completed the transaction of {}.", monitor.getTransactionalId());
-        } else if (stalledTransaction == null && monitor.getPreparedNanos() >= timeoutNanos) {
+        } else if (stalledTransaction == null
+                && monitor.getPreparedNanos() >= timeout.getDelay().toNanos()) {
             stalledTransaction = monitor.getTransaction();
             LOG.warn(
                     "Kafka has not completed a transaction of {}. Copying continues, except of records with old timestamps. If this persists while all brokers are healthy, restart the transaction's coordinator.",
@@ -44,10 +44,10 @@ public final class TransactionMonitor {
         monitor.pollCoordinator();
     }
 
-    /** Discards the observations, because every partition is fenced and polling stops. */
+    /** Discards the observations, because the ID has no transaction in progress. */
     public void reset() {
         monitor.reset();
         stalledTransaction = null;
-        timeoutNanos = MIN_TIMEOUT_NANOS;
+        timeout.reset();
     }
 }

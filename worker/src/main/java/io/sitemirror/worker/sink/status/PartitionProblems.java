@@ -13,6 +13,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,12 @@ public final class PartitionProblems {
     public static final String DUPLICATE_RECORDS = "duplicate_records";
     public static final String POSSIBLE_DUPLICATES = "possible_duplicates";
 
+    static final String FOREIGN_RECORDS = "foreign_records";
+
     /** A retriable error is reported only after this time, which exceeds a leader election. */
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
 
+    private static final Duration FOREIGN_REPORT_INTERVAL = Duration.ofMinutes(1);
     private static final Duration INCIDENT_RETENTION = Duration.ofHours(1);
     private static final String DUPLICATES_FIX =
             "Deduplicate by the " + OriginHeader.KEY + " header, or delete the copy so that it is rebuilt.";
@@ -44,8 +48,7 @@ public final class PartitionProblems {
     private final String subject;
     private @Nullable KafkaException error;
     private long firstErrorNanos;
-    private long foreignOffset = -1;
-    private long acceptedEndOffset;
+    private @Nullable Long foreignReportNanos;
     private boolean blocked;
 
     public PartitionProblems(Scheduler scheduler, ProblemRegistry registry, TopicPartition partition) {
@@ -65,18 +68,20 @@ public final class PartitionProblems {
         error = null;
     }
 
-    /** Notes a record of another application at {@code offset}; -1 has no effect. */
-    public void addForeignRecord(long offset) {
-        foreignOffset = Math.max(foreignOffset, offset);
-    }
-
-    /** Stops treating the known foreign records below {@code offset} as a reason to block. */
-    public void acceptForeignRecordsBefore(long offset) {
-        acceptedEndOffset = Math.max(acceptedEndOffset, Math.min(offset, foreignOffset + 1));
-    }
-
-    public boolean hasForeignRecord() {
-        return foreignOffset >= acceptedEndOffset;
+    /** Reports a record of another application at {@code offset}; -1 has no effect. */
+    public void reportForeignRecord(long offset) {
+        long nowNanos = scheduler.getNanoTime();
+        if (offset >= 0
+                && (foreignReportNanos == null || nowNanos - foreignReportNanos >= FOREIGN_REPORT_INTERVAL.toNanos())) {
+            foreignReportNanos = nowNanos;
+            registry.report(
+                    FOREIGN_RECORDS,
+                    subject,
+                    "Another application wrote to the copy at offset " + offset
+                            + ". Copying continues, but that record reaches no other site.",
+                    "Make the application write to a topic of its own site, and give no application Write on copies.");
+            scheduleExpiry(FOREIGN_RECORDS);
+        }
     }
 
     public boolean isBlocked() {
@@ -96,12 +101,6 @@ public final class PartitionProblems {
                                     + maxMessageBytes + "."
                             : cause.getClass().getSimpleName() + ": " + error.getMessage(),
                     describeFix(cause));
-        } else if (hasForeignRecord()) {
-            reportBlocked(
-                    originOffset,
-                    "Another application wrote to the copy, last at offset " + foreignOffset + ".",
-                    "Stop that application. To keep its records, pause the topic in topics.rules and resume it. Otherwise delete the records before offset "
-                            + (foreignOffset + 1) + ", or delete the copy.");
         } else if (blocked) {
             blocked = false;
             registry.clear(BLOCKED, subject);
@@ -182,6 +181,10 @@ public final class PartitionProblems {
 
     private void reportIncident(String kind, String cause, String fix) {
         registry.reportDataLoss(kind, subject, cause, fix);
+        scheduleExpiry(kind);
+    }
+
+    private void scheduleExpiry(String kind) {
         Cancellable previousTimer =
                 incidentTimers.put(kind, scheduler.schedule(INCIDENT_RETENTION, () -> registry.clear(kind, subject)));
         if (previousTimer != null) {
@@ -198,6 +201,8 @@ public final class PartitionProblems {
             return "Raise max.message.bytes of the origin topic; the copy follows it.";
         } else if (cause instanceof AuthorizationException) {
             return "In this site's cluster, grant the worker Read and Write on the topic, and Write on transactional IDs with the prefix __sitemirror.";
+        } else if (cause instanceof OffsetOutOfRangeException) {
+            return "Delete the copy, so that it is rebuilt.";
         } else if (cause instanceof KafkaStorageException) {
             return "Free or replace the disk of the partition's leader.";
         } else if (cause instanceof ConcurrentTransactionsException) {

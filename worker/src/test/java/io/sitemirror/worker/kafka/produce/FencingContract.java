@@ -64,12 +64,12 @@ abstract class FencingContract {
         appendRecent(producer, 0);
         commitMarker(producer);
         assertThat(findProducerStates())
-                .isEqualTo(Map.of(producer.producerId(), new ProducerState(producer.epoch(), 2, false)));
+                .isEqualTo(Map.of(producer.producerId(), new ProducerState(producer.epoch(), 2, false, true)));
 
         ProducerIdentity successor = fencePartition(name);
 
         assertThat(findProducerStates())
-                .isEqualTo(Map.of(producer.producerId(), new ProducerState(successor.epoch(), 0, false)));
+                .isEqualTo(Map.of(producer.producerId(), new ProducerState(successor.epoch(), 0, false, true)));
     }
 
     @Test

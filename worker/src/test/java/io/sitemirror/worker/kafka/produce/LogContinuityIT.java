@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.FencedLeaderEpochException;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 
@@ -40,12 +41,16 @@ class LogContinuityIT {
                     new TopicIdPartition(topicId, PARTITION),
                     new LogContinuity());
             await().atMost(Duration.ofMinutes(1))
-                    .until(() -> appender.appendRecord(0).equals(0L));
+                    .until(() -> appender.appendRecord(0, KnownLogEnd.ANY).equals(0L));
+
+            KnownLogEnd staleEnd = new KnownLogEnd(
+                    0, eventLoop.getNanoTime() - Duration.ofSeconds(2).toNanos());
+            assertThat(appender.appendRecord(1, staleEnd)).isInstanceOf(OffsetNotAvailableException.class);
 
             restartWithEmptyLog(kafka.getCluster().brokers().get(0));
             Object result = await().atMost(Duration.ofMinutes(1))
                     .until(
-                            () -> appender.appendRecord(1),
+                            () -> appender.appendRecord(1, KnownLogEnd.ANY),
                             outcome -> outcome instanceof Long || outcome instanceof FencedLeaderEpochException);
 
             assertThat(result).isInstanceOf(FencedLeaderEpochException.class);
@@ -73,13 +78,18 @@ class LogContinuityIT {
     private record StaleAppender(
             KafkaEventLoop eventLoop, ProduceQueue queue, TopicIdPartition partition, LogContinuity continuity) {
         /** Returns the base offset or the error. */
-        Object appendRecord(int sequence) throws Exception {
+        Object appendRecord(int sequence, KnownLogEnd knownEnd) throws Exception {
             ProduceBatch.Builder batch =
                     new ProduceBatch.Builder(new ProducerIdentity("", 7, (short) 0), sequence, "none", 100);
             batch.addRecord(System.currentTimeMillis(), null, null, new Header[0]);
             CompletableFuture<Object> result = new CompletableFuture<>();
             eventLoop.execute(() -> queue.add(new ProduceQueue.Append(
-                    partition, 0, continuity, batch.build(), new CompletingListener(result, result::complete))));
+                    partition,
+                    0,
+                    knownEnd,
+                    continuity,
+                    batch.build(),
+                    new CompletingListener(result, result::complete))));
             return result.get(1, TimeUnit.MINUTES);
         }
     }

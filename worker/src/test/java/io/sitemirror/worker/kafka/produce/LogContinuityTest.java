@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,7 +18,16 @@ class LogContinuityTest {
         continuity.recordEpochEnd(
                 200, new EpochEndOffset().setErrorCode(error.code()).setEndOffset(endOffset));
 
-        assertThat(continuity.isConfirmed(100, 400)).isEqualTo(expected);
-        assertThat(continuity.isConfirmed(300, 400)).isFalse();
+        assertThat(continuity.isConfirmed(KnownLogEnd.ANY, 100, 400)).isEqualTo(expected);
+        assertThat(continuity.isConfirmed(KnownLogEnd.ANY, 300, 400)).isFalse();
+    }
+
+    @Test
+    void acknowledgementConfirmsTheLogForLessThanAShortBrokerSession() {
+        LogContinuity continuity = new LogContinuity();
+        continuity.recordAppend(0, 10);
+
+        assertThat(continuity.isConfirmed(KnownLogEnd.ANY, 0, 999_000_000)).isTrue();
+        assertThat(continuity.isConfirmed(KnownLogEnd.ANY, 0, 1_000_000_000)).isFalse();
     }
 }

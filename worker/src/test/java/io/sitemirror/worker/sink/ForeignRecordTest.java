@@ -1,0 +1,56 @@
+package io.sitemirror.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another application writes to a copy. */
+class ForeignRecordTest extends SinkScenario {
+    private static final List<LogRecord> RECORDS = List.of(new LogRecord(0, 1, null, null, new Header[0]));
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsTheRecordAndContinues(boolean transactional) {
+        SinkFixture.Worker worker = fixture.startOwner();
+        copyRecords(2);
+        long offset = fixture.getLog(0).getEndOffset();
+
+        appendForeignRecord(transactional);
+        copyRecords(1);
+        copyRecords(1);
+
+        assertOnlyProblem("foreign_records", "offset " + offset);
+        assertThat(worker.task().getStatus().get(0).blockedPartitionCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void claimsAPartitionThatTheApplicationWritesContinuously(boolean transactional) {
+        fixture.startOwner();
+        copyRecords(1);
+        fixture.simulation.scheduleRepeatedly(Duration.ofMillis(5), () -> appendForeignRecord(transactional));
+        fixture.cluster.getCoordinator().setMarkerDropFilter((id, partition) -> !id.contains("claim"));
+
+        fixture.startOwner();
+        fixture.advanceMillis(4_000);
+
+        copyRecords(1);
+        copyRecords(1);
+    }
+
+    private void appendForeignRecord(boolean transactional) {
+        if (transactional) {
+            ProducerIdentity producer = new ProducerIdentity("application", 7, (short) 0);
+            fixture.getLog(0).appendTransactionalRecords(producer, RECORDS);
+            fixture.getLog(0).appendMarker(producer, true);
+        } else {
+            fixture.getLog(0).appendRecords(RECORDS);
+        }
+    }
+}
