@@ -29,6 +29,10 @@ import picocli.CommandLine.Spec;
 public final class UpgradeCommand implements Callable<Integer> {
 
     private static final List<Integer> SITES = List.of(0, 1, 2);
+    private static final Duration OUTAGE = Duration.ofSeconds(8);
+    /** Moves and outages restart the age of positions, so a stall before them needs this long to violate P5. */
+    private static final Duration STALL_DETECTION =
+            Duration.ofMillis(HistoryChecker.MAX_CHECKPOINT_AGE_MS + LoadOptions.COMMIT_INTERVAL_MS);
 
     @Mixin
     ExperimentOptions options = new ExperimentOptions();
@@ -99,11 +103,31 @@ public final class UpgradeCommand implements Callable<Integer> {
                 experiment.getTestbed().upgradeWorker(site, index);
                 upgradedWorkerCount++;
                 moveAllGroups(experiment, siteGroups);
+                if (index == 0) {
+                    injectFaults(experiment, site);
+                }
             }
         }
         ConcurrentSteps.runAll(siteGroups.stream()
                 .<ConcurrentSteps.Step>map(site -> site::resumeIdleGroup)
                 .toList());
+    }
+
+    /** Lets the site's old workers take over from its new one, and then copy a backlog, which exercises P6 and P7. */
+    private static void injectFaults(Experiment experiment, String site) throws InterruptedException {
+        Testbed testbed = experiment.getTestbed();
+        if (testbed.getOptions().workerCount() > 1) {
+            experiment.printStep(FaultContext.getLogTime() + " Killing the new worker of " + site);
+            testbed.killWorker(site, 0);
+            experiment.runFor(STALL_DETECTION);
+            testbed.startWorkers(site);
+        }
+        experiment.printStep("Cutting Harbor's link for " + OUTAGE.toSeconds() + " s");
+        SiteFaults faults = new SiteFaults(experiment);
+        faults.cutSite(Testbed.HARBOR);
+        experiment.runFor(OUTAGE);
+        faults.healSite(Testbed.HARBOR);
+        experiment.waitUntilCopiesAreCurrent();
     }
 
     /** Moves every group to its next site, and waits until all sites are ready. */
@@ -115,9 +139,7 @@ public final class UpgradeCommand implements Callable<Integer> {
             steps.add(() -> site.moveGroup(from, to));
             steps.add(() -> site.rewindGroup(from, to));
             steps.add(() -> {
-                // A move restarts the age of the positions, so a stall since the upgrade must have time to violate P5.
-                experiment.runFor(
-                        Duration.ofMillis(HistoryChecker.MAX_CHECKPOINT_AGE_MS + LoadOptions.COMMIT_INTERVAL_MS));
+                experiment.runFor(STALL_DETECTION);
                 experiment.moveGroups(Testbed.SITES.get(site.home()), List.of(Testbed.SITES.get(to)));
             });
         }

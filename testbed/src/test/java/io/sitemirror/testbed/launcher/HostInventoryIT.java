@@ -82,6 +82,15 @@ class HostInventoryIT {
         assertThat(prepareServer(new Node(Role.BROKER, "east", 0), "first")).isNotEqualTo(brokerClusterId);
     }
 
+    @Test
+    void keepsKafkasIndexSize() throws IOException {
+        prepareServer(new Node(Role.BROKER, "north", 0), "host");
+
+        assertThat(root.resolve("host/nodes/north-broker-0/server.properties"))
+                .content()
+                .doesNotContain("log.index.size.max.bytes");
+    }
+
     /** Returns the server's cluster ID. */
     private String prepareServer(Node node, String directoryName) throws IOException {
         TestbedDirectory directory = new TestbedDirectory(root.resolve(directoryName));
