@@ -28,6 +28,12 @@ The observer allowed 1,600 groups in flight per site. A frozen coordinator with 
 and every other group's age grew meanwhile. The limit is now per coordinator. A fetch is also repeated as soon as metadata names a new coordinator,
 and the old one's late answer is dropped, because it would look like a position that moved back. This came from reading the code; no run compares the two.
 
+## A false violation
+
+A demo with 1,500 nearly idle partitions reported one position as 17.7 s old, although it equalled the commit. The group had committed a value,
+moved to a site that lacked it, and committed it again. The third site had shown that value all along, so no observation resolved the second
+commit, and the end of the run counted it as never arrived. It now arrives at the time since which the site has shown it, as it already did whenever the position changed again.
+
 ## `bench failures`
 
 Operators of separate machines cannot time a signal against a line in a file to better than seconds, and the targets are 2 s. The file therefore

@@ -177,6 +177,8 @@ final class PositionHistory {
             recordTranslationError(site, observedCounts[site], getDistanceToCommit(observedCounts[site]), nowMs);
         }
         checkAge(site, observedCounts[site], connectedSinceMs, nowMs);
+        // After a move the group can commit a value that the site has shown since before that commit.
+        resolveCommits(site, observedCounts[site], connectedSinceMs, observedSinceMs[site]);
         resolveCommits(site, Integer.MAX_VALUE, connectedSinceMs, nowMs);
     }
 

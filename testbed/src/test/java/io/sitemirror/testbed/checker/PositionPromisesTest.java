@@ -340,6 +340,19 @@ class PositionPromisesTest {
     }
 
     @Test
+    void repeatedCommitThatATargetAlreadyShowsHasNoAge() {
+        history.commitPosition(5);
+        history.observeOffset(HARBOR, COPY_START + 5);
+        history.moveGroup(EAST, COPY_START + 2);
+        history.commitPosition(5);
+        history.observeOffset(NORTH, 5);
+        history.observeOffset(HARBOR, COPY_START + 5);
+        history.nowMs += 20_000;
+
+        assertThat(history.finishRun()).isEmpty();
+    }
+
+    @Test
     void detectsFailbackBeforePositionsAreImported() {
         history.checker.beginOutage(Kind.SITE, NORTH, history.nowMs);
         history.moveGroup(EAST, COPY_START + 2);
