@@ -9,6 +9,8 @@ import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -44,15 +46,24 @@ final class StatusCommand implements Callable<Integer> {
                                 + (worker.reachable() ? "" : " (NO ANSWER; its figures are missing)"))
                         .collect(Collectors.joining(", ")));
         output.printTable(Table.of(
-                List.of("Records from", "Active partitions", "Blocked", "Records/s", "Backlog", "Lag", "Recovery"),
+                List.of(
+                        "Records from",
+                        "Active partitions",
+                        "Blocked",
+                        "Records/s",
+                        "Backlog",
+                        "Lag",
+                        "Complete until",
+                        "Recovery"),
                 status.flows(),
                 flow -> new Object[] {
                     flow.origin(),
                     flow.activePartitionCount() + "/" + flow.partitionCount(),
                     flow.blockedPartitionCount(),
                     formatCount(Math.round(flow.recordsPerS())),
-                    formatCount(flow.backlogRecords()),
-                    formatDuration(flow.lagMs()),
+                    formatBacklog(flow),
+                    formatDuration(hasReports(flow) ? flow.lagMs() : null),
+                    hasReports(flow) ? formatTimeAgo(flow.lagMs()) : "unknown",
                     formatRecovery(flow)
                 }));
         output.printTable(Table.of(
@@ -67,11 +78,14 @@ final class StatusCommand implements Callable<Integer> {
                     checkpoint.conflictCount()
                 }));
         output.printTable(Table.of(
-                List.of("Peer", "Connections", "In Mbit/s", "Out Mbit/s"), status.peers(), peer -> new Object[] {
+                List.of("Peer", "Connections", "In Mbit/s", "Out Mbit/s", "Unsent records"),
+                status.peers(),
+                peer -> new Object[] {
                     peer.site(),
                     peer.connectionCount() == 0 ? "UNREACHABLE" : peer.connectionCount(),
                     formatMegabits(peer.receivedBitsPerS()),
-                    formatMegabits(peer.sentBitsPerS())
+                    formatMegabits(peer.sentBitsPerS()),
+                    formatUnsentRecords(peer)
                 }));
         output.printTable(Table.of(List.of("Link", "Budget Mbit/s", "In", "Out"), status.links(), link -> new Object[] {
             link.name(),
@@ -91,10 +105,33 @@ final class StatusCommand implements Callable<Integer> {
         }
     }
 
+    /** Workers report no flow until they have an assignment. */
+    private static boolean hasReports(SiteStatus.Flow flow) {
+        return flow.backlogRecords() != null || flow.partitionCount() > 0;
+    }
+
+    private static String formatBacklog(SiteStatus.Flow flow) {
+        if (flow.backlogRecords() != null) {
+            return formatCount(flow.backlogRecords());
+        }
+        return hasReports(flow) ? "unknown since " + formatTimeAgo(flow.backlogAgeMs()) : "unknown";
+    }
+
+    private static String formatUnsentRecords(SiteStatus.Peer peer) {
+        if (peer.unsentRecords() != null) {
+            return formatCount(peer.unsentRecords());
+        }
+        return peer.connectionCount() == 0 ? "unknown" : "see its backlog";
+    }
+
+    private static String formatTimeAgo(long ageMs) {
+        return Instant.now().minusMillis(ageMs).truncatedTo(ChronoUnit.SECONDS).toString();
+    }
+
     private static String formatRecovery(SiteStatus.Flow flow) {
         Double seconds = flow.estimatedRecoveryS();
         if (seconds == null) {
-            return "not catching up";
+            return flow.backlogRecords() == null ? "unknown" : "not catching up";
         }
         return seconds == 0 ? "current" : formatDuration(Math.round(seconds * 1000));
     }

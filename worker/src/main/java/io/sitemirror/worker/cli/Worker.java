@@ -16,6 +16,7 @@ import io.sitemirror.worker.migration.MirrorMakerAdopter;
 import io.sitemirror.worker.offsetsync.service.OffsetSyncs;
 import io.sitemirror.worker.position.CheckpointService;
 import io.sitemirror.worker.position.query.PositionsClient;
+import io.sitemirror.worker.progress.ProgressLog;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.sink.Sink;
@@ -109,7 +110,7 @@ final class Worker {
         OffsetSyncs offsetSyncs = register(OffsetSyncs.start(config, clients, internalTopics, catalog, problems));
         offsetSyncs.followAssignments(site, membership);
         StripedTransport dataTransport = new StripedTransport(transport);
-        register(SourceService.start(site, config, clients, dataTransport, catalog, problems));
+        SourceService source = register(SourceService.start(site, config, clients, dataTransport, catalog, problems));
         Sink sink = register(Sink.start(
                 site,
                 config,
@@ -137,6 +138,7 @@ final class Worker {
                 addresses,
                 http,
                 warmUp,
+                source,
                 sink,
                 checkpoints,
                 new SharedServices(config, clients, admin, transport, membership, catalog, internalTopics));
@@ -152,6 +154,7 @@ final class Worker {
             WorkerAddresses addresses,
             HttpEndpoints http,
             WarmUp warmUp,
+            SourceService source,
             Sink sink,
             CheckpointService checkpoints,
             SharedServices shared) {
@@ -164,8 +167,11 @@ final class Worker {
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
                 sink.getStatus(),
                 checkpoints.getStatus(),
-                transport.getTraffic());
-        WorkerReporter reporter = new WorkerReporter(sampler, problems);
+                transport.getTraffic(),
+                source.getUnsent());
+        ProgressLog progress =
+                register(ProgressLog.start(site, shared.clients(), shared.internalTopics(), membership, sampler));
+        WorkerReporter reporter = new WorkerReporter(progress::createSample, problems);
         StatusService status = new StatusService(site, config, transport, membership, reporter);
         PositionsClient positions = new PositionsClient(transport, site, List.of(addresses.advertised()));
         operations.scheduleWithFixedDelay(reporter::recordSample, 0, 1, TimeUnit.SECONDS);

@@ -1,7 +1,7 @@
 package io.sitemirror.worker.feed;
 
 import io.netty.buffer.ByteBuf;
-import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.ReconnectingConnection;
 import io.sitemirror.worker.link.Service;
@@ -29,19 +29,22 @@ final class FeedChannel implements ConnectionHandler {
     private final Set<InboundStream> streams = new LinkedHashSet<>();
     private final String site;
     private final String subject;
+    private final WorkerInfo worker;
+    private final Transport transport;
     private final Scheduler scheduler;
     private final CreditPool creditPool;
     private final ProblemRegistry problems;
     private final ReconnectingConnection connection;
     private final Cancellable silenceTimer;
     private @Nullable FeedSession session;
+    private Cancellable endOffsetPoller = () -> {};
     private long stateChangeNanos;
     private boolean everUsed;
     private boolean messageReceived;
 
     FeedChannel(
             String site,
-            HostPort address,
+            WorkerInfo worker,
             Scheduler scheduler,
             Transport transport,
             CreditPool creditPool,
@@ -50,10 +53,12 @@ final class FeedChannel implements ConnectionHandler {
         this.scheduler = scheduler;
         this.creditPool = creditPool;
         this.problems = problems;
-        subject = site + " " + address;
+        subject = site + " " + worker.address();
+        this.worker = worker;
+        this.transport = transport;
         stateChangeNanos = scheduler.getNanoTime();
         connection = new ReconnectingConnection(
-                transport, new SerialScheduler(scheduler), site, () -> address, Service.RECORDS, this);
+                transport, new SerialScheduler(scheduler), site, worker::address, Service.RECORDS, this);
         silenceTimer = scheduler.scheduleRepeatedly(SILENCE_CHECK_INTERVAL, this::checkSilence);
     }
 
@@ -116,12 +121,20 @@ final class FeedChannel implements ConnectionHandler {
     private void startSession() {
         session = new FeedSession(connection, scheduler, creditPool, this::reportOriginProblems);
         streams.forEach(session::addStream);
+        if (!worker.isLegacy()) {
+            endOffsetPoller = new EndOffsetPoller(scheduler, streams, this::connectForEndOffsets)::close;
+        }
+    }
+
+    private ReconnectingConnection connectForEndOffsets(ConnectionHandler handler) {
+        return new ReconnectingConnection(transport, scheduler, site, worker::address, Service.END_OFFSETS, handler);
     }
 
     private void endSession() {
         if (session != null) {
             streams.forEach(InboundStream::leaveSession);
             session.close();
+            endOffsetPoller.cancel();
             session = null;
             reportOriginProblems(FeedEvent.Heartbeat.getDefaultInstance());
         }

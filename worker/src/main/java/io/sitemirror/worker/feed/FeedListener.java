@@ -16,6 +16,9 @@ public interface FeedListener {
     /** The origin could not validate {@link #getLastRecord}. The stream continues at its position. */
     default void onOtherLastRecord(OtherLastRecord record) {}
 
+    /** The origin's last stable offset was {@code endOffset} at {@code measuredNanos}. It is sent during a backlog. */
+    default void onEndOffset(long endOffset, long measuredNanos) {}
+
     void onBlock(RecordBlock block);
 
     /** Retention deleted the offsets from {@code firstLostOffset} up to {@code nextPosition}, where the stream continues. */

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.feed;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -37,7 +36,7 @@ final class FeedRouter {
     private final String localSite;
     private final Scheduler scheduler;
     private final Set<InboundStream> streams;
-    private final BiFunction<String, HostPort, FeedChannel> channelFactory;
+    private final BiFunction<String, WorkerInfo, FeedChannel> channelFactory;
     private Map<String, SiteAssignment> assignments = Map.of();
     private Map<OriginWorker, OriginWorker> substitutes = Map.of();
     private Cancellable substitutionTimer = () -> {};
@@ -47,7 +46,7 @@ final class FeedRouter {
             String localSite,
             Scheduler scheduler,
             Set<InboundStream> streams,
-            BiFunction<String, HostPort, FeedChannel> channelFactory) {
+            BiFunction<String, WorkerInfo, FeedChannel> channelFactory) {
         this.localSite = localSite;
         this.scheduler = scheduler;
         this.streams = streams;
@@ -134,8 +133,6 @@ final class FeedRouter {
 
     /** Returns the channel to {@code target}, which is created if there is none. */
     private FeedChannel openChannel(OriginWorker target) {
-        return channels.computeIfAbsent(
-                target,
-                unused -> channelFactory.apply(target.site(), target.worker().address()));
+        return channels.computeIfAbsent(target, unused -> channelFactory.apply(target.site(), target.worker()));
     }
 }

@@ -24,6 +24,7 @@ final class InboundStream implements FeedSubscription {
     private final Uuid topicId;
     private final StartPosition start;
     private final FeedListener listener;
+    private final long subscribedNanos;
     private final CreditPool creditPool;
     private final Consumer<InboundStream> onCancel;
 
@@ -56,6 +57,7 @@ final class InboundStream implements FeedSubscription {
         this.listener = listener;
         this.creditPool = creditPool;
         this.onCancel = onCancel;
+        this.subscribedNanos = subscribedNanos;
         caughtUpNanos = subscribedNanos;
     }
 
@@ -91,6 +93,14 @@ final class InboundStream implements FeedSubscription {
 
     OriginPartition getPartition() {
         return partition;
+    }
+
+    Uuid getTopicId() {
+        return topicId;
+    }
+
+    boolean hasCaughtUp() {
+        return getCaughtUpNanos() > subscribedNanos;
     }
 
     void setPosition(OriginPosition resumePosition) {
@@ -154,6 +164,10 @@ final class InboundStream implements FeedSubscription {
 
     void advanceCaughtUpTime(long nanos) {
         caughtUpNanos = Math.max(caughtUpNanos, nanos);
+    }
+
+    void reportEndOffset(long endOffset, long measuredNanos) {
+        listener.onEndOffset(endOffset, measuredNanos);
     }
 
     void handleBlock(PayloadReader.Block block) throws ProtocolException {

@@ -34,7 +34,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
                 site,
                 scheduler,
                 streams,
-                (origin, address) -> new FeedChannel(origin, address, scheduler, transport, creditPool, problems));
+                (origin, worker) -> new FeedChannel(origin, worker, scheduler, transport, creditPool, problems));
     }
 
     /** Creates the feed of a worker of {@code site}. Any thread may call this method. */

@@ -89,8 +89,8 @@ final class MetricsPage {
                 .addCounter("copied_bytes", "Key, value and header bytes appended to copies.", FlowStatus::copiedBytes)
                 .addGauge(
                         "backlog_records",
-                        "Origin offsets known to exist and not yet copied.",
-                        FlowStatus::backlogRecords)
+                        "Origin offsets that are not copied yet. NaN while the origin does not report them.",
+                        flow -> flow.hasKnownBacklog() ? (double) flow.backlogRecords() : Double.NaN)
                 .addGauge(
                         "lag_seconds",
                         "Time since the slowest partition was last known to be complete. Rises while nothing arrives.",

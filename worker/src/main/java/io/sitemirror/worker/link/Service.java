@@ -10,7 +10,8 @@ public enum Service {
     STATUS(6, Lane.CONTROL),
     POSITIONS(7, Lane.CONTROL),
     RECORDS(8, Lane.DATA),
-    DIGESTS(9, Lane.DATA);
+    DIGESTS(9, Lane.DATA),
+    END_OFFSETS(10, Lane.CONTROL);
 
     private final int wireId;
     private final Lane lane;

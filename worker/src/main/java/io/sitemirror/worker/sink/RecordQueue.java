@@ -16,6 +16,7 @@ import io.sitemirror.worker.sink.divergence.DivergenceResolver;
 import io.sitemirror.worker.sink.status.CatchUpTracker;
 import io.sitemirror.worker.sink.status.CaughtUpClock;
 import io.sitemirror.worker.sink.status.FlowCounters;
+import io.sitemirror.worker.sink.status.OriginEndEstimate;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -42,6 +43,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     private final Runnable onEntry;
     private final long takeoverNanos;
     private final CaughtUpClock clock;
+    private final OriginEndEstimate originEnd = new OriginEndEstimate();
     private @Nullable FeedSubscription subscription;
     private @Nullable Uuid subscribedTopicId;
     /** The position up to which the copy is complete, and at which the entries start. */
@@ -58,7 +60,6 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     private int headRecordIndex;
     private long size;
-    private long originEndOffset;
 
     RecordQueue(OriginPartition origin, PartitionProblems problems, long nowNanos, Runnable onEntry) {
         this.origin = origin;
@@ -87,7 +88,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     @Override
     public void onStart(OriginPosition start) {
-        originEndOffset = start.offset();
+        originEnd.restartAt(start.offset());
         if (position != null && !position.topicId().equals(start.topicId())) {
             problems.reportOriginRecreated(position, start);
         }
@@ -98,8 +99,13 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     public void onBlock(RecordBlock block) {
         receivedPosition = block.nextPosition();
         size += block.size();
-        originEndOffset = block.endOffset();
+        originEnd.setKnownOffset(block.endOffset());
         addEntry(new Records(block));
+    }
+
+    @Override
+    public void onEndOffset(long endOffset, long measuredNanos) {
+        originEnd.addReport(endOffset, measuredNanos);
     }
 
     @Override
@@ -158,7 +164,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         if (firstLostOffset < lostEndOffset) {
             problems.reportDivergence(firstLostOffset, lostEndOffset);
         }
-        originEndOffset = resumePosition.offset();
+        originEnd.restartAt(resumePosition.offset());
         addEntry(new Discontinuity(
                 resumePosition,
                 false,
@@ -311,8 +317,17 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         return position == null ? -1 : position.offset();
     }
 
-    long getBacklogRecords() {
-        return position == null ? 0 : Math.max(0, originEndOffset - position.offset());
+    long getBacklogRecords(long nowNanos) {
+        return position == null
+                ? 0
+                : Math.max(0, originEnd.estimateOffset(clock.getReceivedAllNanos(), nowNanos) - position.offset());
+    }
+
+    /** Returns the latest time at which the origin's end was known, or {@link Long#MIN_VALUE}. */
+    long getOriginEndKnownNanos() {
+        long receivedAllNanos = clock.getReceivedAllNanos();
+        return Math.max(
+                originEnd.getReportedNanos(), receivedAllNanos > takeoverNanos ? receivedAllNanos : Long.MIN_VALUE);
     }
 
     /** Returns the latest time for which everything then readable at the origin is known to have been appended. */

@@ -200,6 +200,7 @@ final class SinkTask {
         int activeCount = 0;
         int blockedCount = 0;
         long backlogRecords = 0;
+        long backlogKnownNanos = nowNanos;
         long maxLagMs = 0;
         long retentionMarginMs = Long.MAX_VALUE;
         for (Map.Entry<SinkShardId, ShardWriter> shard : shards.entrySet()) {
@@ -216,7 +217,9 @@ final class SinkTask {
                     queues.add(partition.getQueue());
                     activeCount += partition.isActive() ? 1 : 0;
                     blockedCount += partition.isBlocked() ? 1 : 0;
-                    backlogRecords += partition.getQueue().getBacklogRecords();
+                    backlogRecords += partition.getQueue().getBacklogRecords(nowNanos);
+                    backlogKnownNanos =
+                            Math.min(backlogKnownNanos, partition.getQueue().getOriginEndKnownNanos());
                     maxLagMs = Math.max(maxLagMs, lagMs);
                 }
             }
@@ -230,7 +233,9 @@ final class SinkTask {
                 counters.getRecordCount(),
                 counters.getByteCount(),
                 backlogRecords,
+                backlogKnownNanos == Long.MIN_VALUE ? Long.MAX_VALUE : (nowNanos - backlogKnownNanos) / 1_000_000,
                 maxLagMs,
+                !queues.stream().allMatch(RecordQueue::hasCaughtUp),
                 retentionMarginMs,
                 catchUpTrackersByOrigin
                         .computeIfAbsent(origin, unused -> new CatchUpTracker(nowNanos))

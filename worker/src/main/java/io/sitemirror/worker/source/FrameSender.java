@@ -62,6 +62,16 @@ final class FrameSender {
         this.heartbeatFactory = heartbeatFactory;
     }
 
+    /** Returns the credit of all blocks that were written. */
+    long getSentCredit() {
+        return sentCredit;
+    }
+
+    /** Returns the credit of all blocks that the target has appended or dropped. */
+    long getReleasedCredit() {
+        return releasedCredit;
+    }
+
     /** Returns the unused part of the window, which is negative after a block larger than that part. */
     long getAvailableCredit() {
         return windowBytes - (sentCredit - releasedCredit);

@@ -62,6 +62,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
     private final StreamBuffer buffer;
     private final StreamHealth health;
     private final BacklogEstimator.StreamBacklog backlog;
+    private final DeliveredOffset deliveredOffset;
     private State state = State.NOT_EXPORTED;
     private @Nullable Long unresolvedTimestampMs;
     private @Nullable RecordFingerprint unvalidatedRecord;
@@ -100,6 +101,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
                 : null;
         FeedPosition start = subscribe.getPosition();
         buffer = new StreamBuffer(id, new LogPosition(start.getLeaderEpoch(), start.getOffset()), this::onInvalidBatch);
+        deliveredOffset = new DeliveredOffset(start.getOffset());
         health = new StreamHealth(context.problems(), partition.topicPartition() + " to " + targetSite);
     }
 
@@ -109,6 +111,14 @@ final class OutboundStream implements ValidatingCursor.Listener {
 
     String getTopic() {
         return partition.topic();
+    }
+
+    TopicIdPartition getPartition() {
+        return partition;
+    }
+
+    long getDeliveredOffset() {
+        return deliveredOffset.getOffset(sender.getReleasedCredit());
     }
 
     StreamHealth getHealth() {
@@ -165,6 +175,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
         long previousSize = buffer.getSize();
         int credit = buffer.writeNext(writer);
         unreleasedCredit += credit;
+        deliveredOffset.addBlock(buffer.getSentOffset(), sender.getSentCredit() + credit, sender.getReleasedCredit());
         admission.releaseBuffer(previousSize - buffer.getSize());
         backlog.onWritten(previousSize - buffer.getSize());
         if (!buffer.isEmpty()) {

@@ -8,6 +8,7 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.proto.FeedRequest;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.status.UnsentStatus;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.LinkedHashMap;
@@ -19,10 +20,12 @@ public final class SourceServer implements AutoCloseable {
     private final Map<Connection, SourceSession> sessions = new LinkedHashMap<>();
     private final SourceContext context;
     private final List<Cancellable> subscriptions;
+    private final UnsentTracker unsent;
     private boolean closed;
 
     private SourceServer(SourceContext context) {
         this.context = context;
+        unsent = new UnsentTracker(context, site -> !closed && !isConnected(site));
         subscriptions = List.of(
                 context.catalog().subscribe(context.scheduler(), catalog -> refreshTopics()),
                 context.config().subscribe(context.scheduler(), config -> refreshTopics()));
@@ -31,8 +34,15 @@ public final class SourceServer implements AutoCloseable {
     /** Starts serving. Any thread may call this method. */
     public static SourceServer start(SourceContext context, Transport transport) {
         SourceServer server = new SourceServer(context);
+        transport.listen(
+                Service.END_OFFSETS, context.scheduler(), connection -> new EndOffsetResponder(context, connection));
         transport.listen(Service.RECORDS, context.scheduler(), connection -> server.new Handler(connection));
         return server;
+    }
+
+    /** Returns what disconnected sites lack. Any thread may call this method. */
+    public List<UnsentStatus> getUnsent() {
+        return unsent.getStatus();
     }
 
     /** Closes all connections in a task on the scheduler. Any thread may call this method. */
@@ -50,6 +60,11 @@ public final class SourceServer implements AutoCloseable {
         sessions.values().forEach(SourceSession::close);
         sessions.keySet().forEach(Connection::close);
         sessions.clear();
+    }
+
+    private boolean isConnected(String site) {
+        return sessions.keySet().stream()
+                .anyMatch(connection -> connection.getPeerSite().equals(site));
     }
 
     private void refreshTopics() {
@@ -92,6 +107,7 @@ public final class SourceServer implements AutoCloseable {
         public void onClose(Throwable cause) {
             SourceSession session = sessions.remove(connection);
             if (session != null) {
+                unsent.addStreams(connection.getPeerSite(), session.getDeliveredOffsets());
                 session.close();
             }
         }

@@ -9,8 +9,10 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.status.UnsentStatus;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -71,6 +73,10 @@ public final class SourceService implements AutoCloseable {
         SourceServer server = SourceServer.start(context, transport);
         eventLoop.execute(() -> eventLoop.getBrokerClient().getOutageDetector().setListener(server::closeSessions));
         return new SourceService(eventLoop, compressionExecutor, server, catalog);
+    }
+
+    public List<UnsentStatus> getUnsent() {
+        return server.getUnsent();
     }
 
     @Override

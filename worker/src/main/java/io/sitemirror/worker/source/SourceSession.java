@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicIdPartition;
 
 /** The subscriptions of one connection, and the heartbeats that tell the target how current they are. */
 final class SourceSession {
@@ -20,7 +21,7 @@ final class SourceSession {
     /** A stream that was caught up this recently is current. It exceeds two long polls of the log reader. */
     private static final Duration MAX_CURRENT_AGE = Duration.ofMillis(600);
 
-    private static final int MAX_STREAMS = 150_000;
+    static final int MAX_STREAMS = 150_000;
     private static final int MAX_TOPIC_NAME_LENGTH = 249;
 
     private final Map<Long, OutboundStream> streams = new LinkedHashMap<>();
@@ -74,6 +75,12 @@ final class SourceSession {
     void refreshTopics() {
         Map<String, Integer> priorities = new HashMap<>();
         streams.values().forEach(stream -> refreshStream(stream, priorities));
+    }
+
+    Map<TopicIdPartition, Long> getDeliveredOffsets() {
+        Map<TopicIdPartition, Long> offsets = new HashMap<>();
+        streams.values().forEach(stream -> offsets.put(stream.getPartition(), stream.getDeliveredOffset()));
+        return offsets;
     }
 
     void onWritable() {

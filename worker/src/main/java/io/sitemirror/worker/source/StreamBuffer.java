@@ -61,6 +61,10 @@ final class StreamBuffer {
         return caughtUpNanos;
     }
 
+    long getSentOffset() {
+        return sentPosition.offset();
+    }
+
     /** Returns the position after everything that was added. */
     LogPosition getEndPosition() {
         Entry last = entries.peekLast();

@@ -17,4 +17,15 @@ public record CheckpointStatus(
         int conflictCount,
         long translatedPositions,
         long ageMs,
-        boolean initialImportComplete) {}
+        boolean initialImportComplete) {
+    public CheckpointStatus withAge(long newAgeMs) {
+        return new CheckpointStatus(
+                source,
+                groupCount,
+                clampedPositionCount,
+                conflictCount,
+                translatedPositions,
+                newAgeMs,
+                initialImportComplete);
+    }
+}

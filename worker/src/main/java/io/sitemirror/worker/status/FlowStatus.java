@@ -8,8 +8,10 @@ package io.sitemirror.worker.status;
  * @param blockedPartitionCount of those, the partitions that an error has stopped
  * @param copiedRecords records appended since the worker started
  * @param copiedBytes their key, value and header bytes
- * @param backlogRecords origin offsets known to exist and not yet copied
+ * @param backlogRecords origin offsets that are not copied yet; only a lower bound unless {@link #hasKnownBacklog}
+ * @param backlogAgeMs time since the end of every origin partition was known, or {@link Long#MAX_VALUE}
  * @param lagMs time since the slowest partition was last known to be complete; it rises while nothing arrives
+ * @param initialCopyPending whether a partition has not caught up since its takeover
  * @param retentionMarginMs the smallest origin retention time minus lag, or {@link Long#MAX_VALUE} if unlimited
  */
 public record FlowStatus(
@@ -20,11 +22,28 @@ public record FlowStatus(
         long copiedRecords,
         long copiedBytes,
         long backlogRecords,
+        long backlogAgeMs,
         long lagMs,
+        boolean initialCopyPending,
         long retentionMarginMs,
         CatchUpStatus catchUp) {
+    private static final long MAX_BACKLOG_AGE_MS = 5_000;
+
+    public boolean hasKnownBacklog() {
+        return backlogAgeMs <= MAX_BACKLOG_AGE_MS;
+    }
+
+    public FlowStatus withLag(long newLagMs) {
+        return createCopy(newLagMs, catchUp);
+    }
+
     /** Returns this status with a {@link CatchUpStatus#unchangedMs} of 0, which keeps the site from being ready. */
     public FlowStatus withChangedCatchUp() {
+        return createCopy(
+                lagMs, new CatchUpStatus(catchUp.laggingPartitionCount(), 0, catchUp.joiningPartitionCount()));
+    }
+
+    private FlowStatus createCopy(long newLagMs, CatchUpStatus newCatchUp) {
         return new FlowStatus(
                 origin,
                 partitionCount,
@@ -33,8 +52,10 @@ public record FlowStatus(
                 copiedRecords,
                 copiedBytes,
                 backlogRecords,
-                lagMs,
-                retentionMarginMs,
-                new CatchUpStatus(catchUp.laggingPartitionCount(), 0, catchUp.joiningPartitionCount()));
+                backlogAgeMs,
+                newLagMs,
+                initialCopyPending,
+                retentionMarginMs == Long.MAX_VALUE ? retentionMarginMs : retentionMarginMs - (newLagMs - lagMs),
+                newCatchUp);
     }
 }

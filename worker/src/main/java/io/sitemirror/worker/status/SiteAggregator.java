@@ -16,8 +16,10 @@ public final class SiteAggregator {
     public record LinkBudget(String name, List<String> remoteSites, long bitsPerSecond) {}
 
     private final List<WorkerReport> reports;
+    private final int workerCount;
 
-    private SiteAggregator(List<WorkerReport> reports) {
+    private SiteAggregator(List<WorkerReport> reports, int workerCount) {
+        this.workerCount = workerCount;
         this.reports = reports;
     }
 
@@ -27,7 +29,7 @@ public final class SiteAggregator {
             List<LinkBudget> budgets,
             List<SiteStatus.Worker> workers,
             List<WorkerReport> reports) {
-        SiteAggregator aggregator = new SiteAggregator(reports);
+        SiteAggregator aggregator = new SiteAggregator(reports, workers.size());
         Map<String, Integer> problemCounts = new TreeMap<>();
         reports.forEach(report ->
                 report.problemCounts().forEach((kind, count) -> problemCounts.merge(kind, count, Integer::sum)));
@@ -48,6 +50,8 @@ public final class SiteAggregator {
     private SiteStatus.Flow aggregateFlow(String origin) {
         Selection<FlowStatus> flows = new Selection<>(
                 sample -> sample.flows().stream().filter(flow -> flow.origin().equals(origin)));
+        boolean backlogKnown =
+                flows.getCurrent().filter(FlowStatus::hasKnownBacklog).count() >= workerCount;
         return new SiteStatus.Flow(
                 origin,
                 flows.getSum(FlowStatus::partitionCount),
@@ -55,9 +59,10 @@ public final class SiteAggregator {
                 flows.getSum(FlowStatus::blockedPartitionCount),
                 flows.getRate(FlowStatus::copiedRecords),
                 flows.getRate(FlowStatus::copiedBytes),
-                flows.getSum(FlowStatus::backlogRecords),
+                backlogKnown ? flows.getSum(FlowStatus::backlogRecords) : null,
+                flows.getMax(flow -> Math.min(flow.backlogAgeMs(), flow.lagMs())),
                 flows.getMax(FlowStatus::lagMs),
-                estimateRecoverySeconds(flows),
+                backlogKnown ? estimateRecoverySeconds(flows) : null,
                 aggregateCatchUp(flows));
     }
 
@@ -110,7 +115,20 @@ public final class SiteAggregator {
                 traffic.getSum(PeerTraffic::connectionCount),
                 8 * traffic.getRate(PeerTraffic::sentBytes),
                 8 * traffic.getRate(PeerTraffic::receivedBytes),
+                traffic.getSum(PeerTraffic::connectionCount) == 0 ? sumUnsentRecords(peerSite) : null,
                 List.copyOf(services.values()));
+    }
+
+    /** A worker that started after the disconnect does not know what its predecessor had sent. */
+    private @Nullable Long sumUnsentRecords(String target) {
+        Selection<UnsentStatus> unsent = new Selection<>(sample ->
+                sample.unsent().stream().filter(entry -> entry.target().equals(target)));
+        boolean complete = reports.size() == workerCount
+                && unsent.getCurrent().findAny().isPresent()
+                && unsent.getMin(UnsentStatus::offsetCount) >= 0
+                && reports.stream()
+                        .allMatch(report -> report.current().uptimeMs() > unsent.getMax(UnsentStatus::disconnectedMs));
+        return complete ? unsent.getSum(UnsentStatus::offsetCount) : null;
     }
 
     private SiteStatus.Link aggregateLink(LinkBudget budget) {

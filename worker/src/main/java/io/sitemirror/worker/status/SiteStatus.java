@@ -23,6 +23,8 @@ public record SiteStatus(
     /**
      * The sum of all workers' {@link FlowStatus} for one origin.
      *
+     * @param backlogRecords null if it is unknown
+     * @param backlogAgeMs time since the backlog was last known
      * @param estimatedRecoveryS 0 if current; null if behind and not catching up
      */
     public record Flow(
@@ -32,17 +34,23 @@ public record SiteStatus(
             long blockedPartitionCount,
             double recordsPerS,
             double bytesPerS,
-            long backlogRecords,
+            @Nullable Long backlogRecords,
+            long backlogAgeMs,
             long lagMs,
             @Nullable Double estimatedRecoveryS,
             CatchUpStatus catchUp) {}
 
-    /** The traffic with one other site, as rates and as cumulative counters per service. */
+    /**
+     * The traffic with one other site, as rates and as cumulative counters per service.
+     *
+     * @param unsentRecords this site's offsets that a disconnected site lacks; null if it is connected, or if unknown
+     */
     public record Peer(
             String site,
             long connectionCount,
             double sentBitsPerS,
             double receivedBitsPerS,
+            @Nullable Long unsentRecords,
             List<PeerTraffic> services) {}
 
     /** This site's traffic over a link. Only the site that owns the link sees all of the link's traffic. */

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 
 /** Builds the local worker's report from its recent samples and its problems. Thread-safe. */
 public final class WorkerReporter {
+    private static final long MAX_LAG_MS = 10_000;
     private static final int RETAINED_SAMPLES = 3;
     private static final int MAX_PROBLEMS_PER_KIND = 20;
 
@@ -33,17 +34,38 @@ public final class WorkerReporter {
     public synchronized WorkerReport createReport() {
         Map<String, Integer> problemCounts = new TreeMap<>();
         List<Problem> listedProblems = new ArrayList<>();
-        for (Problem problem : problems.getProblems()) {
+        WorkerSample current = sampler.get();
+        for (Problem problem : listProblems(current)) {
             if (problemCounts.merge(problem.kind(), 1, Integer::sum) <= MAX_PROBLEMS_PER_KIND) {
                 listedProblems.add(problem);
             }
         }
-        WorkerSample current = sampler.get();
         return new WorkerReport(
                 current,
                 recentSamples.isEmpty() ? current : recentSamples.getFirst(),
                 problemCounts,
                 listedProblems,
                 problems.getLostOffsetCounts());
+    }
+
+    private List<Problem> listProblems(WorkerSample sample) {
+        List<Problem> result = new ArrayList<>(problems.getProblems());
+        sample.flows().stream()
+                .filter(flow -> flow.lagMs() > MAX_LAG_MS)
+                .forEach(
+                        flow -> result.add(
+                                new Problem(
+                                        "copy_lagging",
+                                        flow.origin(),
+                                        "Copies are more than " + MAX_LAG_MS / 1000 + " s behind this origin.",
+                                        "If the backlog does not shrink, check the link, and compare its budget with the load: `sitemirror check --site`.")));
+        sample.checkpoints().stream()
+                .filter(source -> source.ageMs() > SiteStatus.MAX_CHECKPOINT_AGE_MS)
+                .forEach(source -> result.add(new Problem(
+                        "checkpoints_stale",
+                        source.source(),
+                        "Positions from this site are more than " + SiteStatus.MAX_CHECKPOINT_AGE_MS / 1000 + " s old.",
+                        "Check the link, and the other problems at both sites.")));
+        return result;
     }
 }

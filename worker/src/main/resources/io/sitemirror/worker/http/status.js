@@ -7,7 +7,7 @@ const MAX_HEALTHY_CHECKPOINT_AGE_MS = 10_000;
 let history = [];
 
 const getElement = (id) => document.getElementById(id);
-const formatCount = (count) => Math.round(count).toLocaleString("en");
+const formatCount = (count) => (count === null ? "unknown" : Math.round(count).toLocaleString("en"));
 const formatMegabits = (bitsPerSecond) => (bitsPerSecond / 1e6).toFixed(1);
 
 function formatDuration(milliseconds) {

@@ -81,8 +81,9 @@ class WarmUpTest {
                     new WorkerSample(
                             uptimeMs,
                             List.of(new FlowStatus(
-                                    "east", 10, activeCount, 0, 0, 0, 0, 0, 0, new CatchUpStatus(0, 0, 0))),
+                                    "east", 10, activeCount, 0, 0, 0, 0, 0, 0, false, 0, new CatchUpStatus(0, 0, 0))),
                             List.of(new CheckpointStatus("east", 0, 0, 0, 0, ageMs, true)),
+                            List.of(),
                             List.of()),
                     uptimeMs > assignedAfterMs);
         }

@@ -45,11 +45,14 @@ class HttpEndpointsIT {
                     7,
                     7_000,
                     123_456,
+                    0,
                     42_000,
+                    false,
                     Long.MAX_VALUE,
                     new CatchUpStatus(1, 32_000, 0))),
             List.of(new CheckpointStatus("north", 20, 3, 0, 9, 800, true)),
-            List.of(new PeerTraffic("north", "records", 2, 10, 20)));
+            List.of(new PeerTraffic("north", "records", 2, 10, 20)),
+            List.of());
 
     private final ProblemRegistry problems = new ProblemRegistry();
     private final Membership membership = new StaticMembership("harbor", SELF);

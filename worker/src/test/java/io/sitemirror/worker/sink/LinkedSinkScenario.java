@@ -19,7 +19,7 @@ abstract class LinkedSinkScenario {
     static final long ABORTED_TIMESTAMP = Long.MAX_VALUE;
     private static final ProducerIdentity PRODUCER = new ProducerIdentity("application", 1, (short) 0);
 
-    private final DataLaneFixture lane = new DataLaneFixture(new Random(1), UnaryOperator.identity());
+    final DataLaneFixture lane = new DataLaneFixture(new Random(1), UnaryOperator.identity());
     final SinkFixture target = new SinkFixture(lane.simulation, new Random(1), 1, 1);
     final SimulatedLog copy = target.getLog(0);
     SimulatedLog origin;

@@ -19,6 +19,7 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.status.UnsentStatus;
 import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -48,7 +49,7 @@ public final class DataLaneFixture implements AutoCloseable {
             TestConfigs.createThreeSites("topics: {rules: [{pattern: billing, priority: 5}]}");
 
     public final ManualScheduler simulation = new ManualScheduler();
-    final SimulatedNetwork network = new SimulatedNetwork(simulation);
+    public final SimulatedNetwork network = new SimulatedNetwork(simulation);
     public final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
     final ObservableValue<MirrorConfig> config = new ObservableValue<>(CONFIG);
     final ProblemRegistry problems = new ProblemRegistry();
@@ -97,6 +98,10 @@ public final class DataLaneFixture implements AutoCloseable {
         catalog.set(new TopicCatalog(true, topics, Map.of(), Map.of()));
     }
 
+    public List<UnsentStatus> getUnsent(int workerIndex) {
+        return servers[workerIndex].getUnsent();
+    }
+
     public SimulatedLog getLog(String topic, int partition) {
         return cluster.getLog(new TopicPartition(topic, partition));
     }
@@ -139,7 +144,7 @@ public final class DataLaneFixture implements AutoCloseable {
     private void startWorker(int index) {
         SimulatedProcess process = new SimulatedProcess(simulation, Duration.ofSeconds(random.nextInt(-1000, 1000)));
         processes[index] = process;
-        workers[index] = new WorkerInfo(new HostPort("origin", 7400 + index), random.nextLong());
+        workers[index] = WorkerInfo.create(new HostPort("origin", 7400 + index), random.nextLong());
         LogReader reader = readerDecorator.apply(cluster.createLogReader(process));
         servers[index] = SourceServer.start(
                 new SourceContext(

@@ -45,7 +45,7 @@ class ReadinessTest {
     @Test
     void waitsForAWorkerThatReportsNoFlowYet() {
         WorkerSample current = createSample(new CatchUpStatus(0, 60_000, 0), 900, 1);
-        WorkerSample starting = new WorkerSample(0, List.of(), current.checkpoints(), List.of());
+        WorkerSample starting = new WorkerSample(0, List.of(), current.checkpoints(), List.of(), List.of());
 
         assertThat(new Readiness(aggregateSamples(current, starting), List.of()).getFailures())
                 .hasSize(1);
@@ -79,8 +79,9 @@ class ReadinessTest {
     private static WorkerSample createSample(CatchUpStatus catchUp, long ageMs, int connectionCount) {
         return new WorkerSample(
                 0,
-                List.of(new FlowStatus("north", 10, 10, 0, 0, 0, 0, 0, Long.MAX_VALUE, catchUp)),
+                List.of(new FlowStatus("north", 10, 10, 0, 0, 0, 0, 0, 0, false, Long.MAX_VALUE, catchUp)),
                 List.of(new CheckpointStatus("north", 5, 0, 0, 0, ageMs, true)),
-                List.of(new PeerTraffic("north", "records", connectionCount, 0, 0)));
+                List.of(new PeerTraffic("north", "records", connectionCount, 0, 0)),
+                List.of());
     }
 }

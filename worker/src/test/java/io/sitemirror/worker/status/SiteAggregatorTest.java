@@ -17,14 +17,23 @@ class SiteAggregatorTest {
 
         assertThat(status.flows().get(0))
                 .isEqualTo(new SiteStatus.Flow(
-                        "north", 20, 18, 2, 3_000, 3_000_000, 6_000, 60_000, 3.0, new CatchUpStatus(4, 2_000, 0)));
+                        "north", 20, 18, 2, 3_000, 3_000_000, 6_000L, 0, 60_000, 3.0, new CatchUpStatus(4, 2_000, 0)));
         assertThat(status.links()).containsExactly(new SiteStatus.Link("uplink", List.of("north"), 400, 800, 8_000));
         assertThat(status.checkpoints().get(0).ageMs()).isEqualTo(900);
     }
 
     @Test
     void hasNoEstimateWhileBacklogGrows() {
-        assertThat(aggregate(WORKERS, createReport(6_000, 0)).flows().get(0).estimatedRecoveryS())
+        assertThat(aggregate(WORKERS, createReport(6_000, 0), createReport(6_000, 0))
+                        .flows()
+                        .get(0)
+                        .estimatedRecoveryS())
+                .isNull();
+    }
+
+    @Test
+    void hasNoBacklogWhileAWorkerDoesNotAnswer() {
+        assertThat(aggregate(WORKERS, createReport(0, 0)).flows().get(0).backlogRecords())
                 .isNull();
     }
 
@@ -57,10 +66,13 @@ class SiteAggregatorTest {
                         seconds * 1_500,
                         seconds * 1_500_000,
                         backlogRecords,
+                        0,
                         60_000,
+                        false,
                         Long.MAX_VALUE,
                         new CatchUpStatus(2, backlogRecords, 0))),
                 List.of(new CheckpointStatus("north", 5, 0, 0, 0, checkpointAgeMs, true)),
-                List.of(new PeerTraffic("north", "records", 1, seconds * 50, seconds * 500)));
+                List.of(new PeerTraffic("north", "records", 1, seconds * 50, seconds * 500)),
+                List.of());
     }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.Lane;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import java.io.IOException;
@@ -44,7 +45,12 @@ public final class StripedTransport implements Transport {
     @Override
     public void listen(Service service, Executor executor, Function<Connection, ConnectionHandler> acceptor) {
         Map<ConnectionId, StripedServerConnection> connections = new HashMap<>();
-        transport.listen(service, executor, stripe -> new StripeHandler(stripe, connections, acceptor));
+        transport.listen(
+                service,
+                executor,
+                service.getLane() == Lane.CONTROL
+                        ? acceptor
+                        : stripe -> new StripeHandler(stripe, connections, acceptor));
     }
 
     @Override
@@ -55,6 +61,9 @@ public final class StripedTransport implements Transport {
     @Override
     public Connection connect(
             String site, HostPort address, Service service, Executor executor, ConnectionHandler handler) {
+        if (service.getLane() == Lane.CONTROL) {
+            return transport.connect(site, address, service, executor, handler);
+        }
         return new StripedClientConnection(
                 stripeHandler -> transport.connect(site, address, service, executor, stripeHandler), handler);
     }

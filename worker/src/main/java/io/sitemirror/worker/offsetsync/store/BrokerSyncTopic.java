@@ -44,7 +44,7 @@ public final class BrokerSyncTopic implements SyncTopic {
     private static final String COMPACTION_LAG_MS = "15000";
 
     /** Records carry versions, so the duplicates of a producer without idempotence are harmless. */
-    private static final ProducerIdentity NO_PRODUCER = new ProducerIdentity("", -1, (short) -1);
+    private static final ProducerIdentity NO_PRODUCER = ProducerIdentity.NONE;
 
     private static final long FLUSH_TIMEOUT_MS = 2_000;
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);

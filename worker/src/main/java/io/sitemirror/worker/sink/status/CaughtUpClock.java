@@ -53,7 +53,7 @@ public final class CaughtUpClock {
     }
 
     /** A subscription reports its own start until it has caught up, which must not reset the lag. */
-    private long getReceivedAllNanos() {
+    public long getReceivedAllNanos() {
         return subscription != null && subscription.getCaughtUpNanos() > subscribedNanos
                 ? subscription.getCaughtUpNanos()
                 : receivedAllNanos;

@@ -1,0 +1,120 @@
+package io.sitemirror.worker.feed;
+
+import io.netty.buffer.ByteBuf;
+import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.ReconnectingConnection;
+import io.sitemirror.worker.proto.EndOffsetRequest;
+import io.sitemirror.worker.proto.EndOffsetResponse;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks an origin worker for the end offsets of lagging streams. It has a control connection of its own, because on a
+ * congested link the data lane delivers offsets that are minutes old; see {@code journal/backlog-reports.md}.
+ */
+final class EndOffsetPoller implements ConnectionHandler {
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    private static final long MIN_LAG_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final int MAX_IDLE_INTERVAL_COUNT = 30;
+
+    private final Scheduler scheduler;
+    private final Collection<InboundStream> streams;
+    private final Function<ConnectionHandler, ReconnectingConnection> connectionFactory;
+    private final Cancellable timer;
+    private final List<InboundStream> requestedStreams = new ArrayList<>();
+    private @Nullable ReconnectingConnection connection;
+    private long requestNanos;
+    private int idleIntervalCount;
+
+    /** {@code streams} is a live view. */
+    EndOffsetPoller(
+            Scheduler scheduler,
+            Collection<InboundStream> streams,
+            Function<ConnectionHandler, ReconnectingConnection> connectionFactory) {
+        this.scheduler = scheduler;
+        this.streams = streams;
+        this.connectionFactory = connectionFactory;
+        timer = scheduler.scheduleRepeatedly(INTERVAL, this::pollLaggingStreams);
+    }
+
+    void close() {
+        timer.cancel();
+        closeConnection();
+    }
+
+    @Override
+    public void onOpen() {
+        pollLaggingStreams();
+    }
+
+    @Override
+    public void onMessage(ByteBuf message) throws IOException {
+        List<Long> endOffsets = EndOffsetResponse.parseFrom(message.nioBuffer()).getEndOffsetsList();
+        if (endOffsets.size() != requestedStreams.size()) {
+            throw new ProtocolException(
+                    "Received " + endOffsets.size() + " end offsets, expected " + requestedStreams.size());
+        }
+        for (int index = 0; index < endOffsets.size(); index++) {
+            if (endOffsets.get(index) >= 0 && streams.contains(requestedStreams.get(index))) {
+                requestedStreams.get(index).reportEndOffset(endOffsets.get(index), requestNanos);
+            }
+        }
+        requestedStreams.clear();
+    }
+
+    @Override
+    public void onClose(Throwable cause) {
+        requestedStreams.clear();
+    }
+
+    private void pollLaggingStreams() {
+        long nowNanos = scheduler.getNanoTime();
+        Map<Uuid, List<InboundStream>> streamsByTopic = streams.stream()
+                .filter(stream -> !stream.hasCaughtUp() || nowNanos - stream.getCaughtUpNanos() > MIN_LAG_NANOS)
+                .collect(Collectors.groupingBy(InboundStream::getTopicId, LinkedHashMap::new, Collectors.toList()));
+        idleIntervalCount = streamsByTopic.isEmpty() ? idleIntervalCount + 1 : 0;
+        if (idleIntervalCount > MAX_IDLE_INTERVAL_COUNT) {
+            closeConnection();
+        }
+        if (streamsByTopic.isEmpty() || !requestedStreams.isEmpty()) {
+            return;
+        }
+        if (connection == null) {
+            connection = connectionFactory.apply(this);
+        } else if (connection.isOpen()) {
+            requestNanos = nowNanos;
+            EndOffsetRequest.Builder request = EndOffsetRequest.newBuilder();
+            streamsByTopic.forEach((topicId, topicStreams) -> {
+                requestedStreams.addAll(topicStreams);
+                request.addTopicsBuilder()
+                        .setName(topicStreams.get(0).getPartition().topic())
+                        .setTopicId(TopicIds.toProto(topicId))
+                        .addAllPartitions(topicStreams.stream()
+                                .map(stream -> stream.getPartition().partition())
+                                .toList());
+            });
+            connection.send(request.build());
+        }
+    }
+
+    private void closeConnection() {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+        requestedStreams.clear();
+    }
+}

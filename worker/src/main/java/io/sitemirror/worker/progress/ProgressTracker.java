@@ -1,0 +1,109 @@
+package io.sitemirror.worker.progress;
+
+import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.progress.ProgressKey.Kind;
+import io.sitemirror.worker.status.WorkerSample;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Components measure lag and age only from their takeover of a shard. Until they have caught up, this class continues
+ * the figures that the previous owner stored. Thread-safe.
+ */
+final class ProgressTracker {
+    /** A stored time that is at most this old at a takeover belongs to a shard that was current. */
+    private static final long MAX_CURRENT_AGE_MS = 5_000;
+
+    /** A component's status includes a new shard after this time. */
+    private static final long STATUS_DELAY_MS = 2_000;
+
+    /** A shard of this worker. {@code inheritedMs} is {@link Long#MAX_VALUE} once its own measurement applies. */
+    private record Ownership(long takeoverMs, long inheritedMs, long completeUntilMs) {}
+
+    private final String site;
+    private final Membership membership;
+    private final Function<ProgressKey, @Nullable Long> storedTimes;
+    private Map<ProgressKey, Ownership> ownerships = Map.of();
+
+    /** {@code storedTimes} returns null while they are loading, and {@link Long#MAX_VALUE} for an unknown shard. */
+    ProgressTracker(String site, Membership membership, Function<ProgressKey, @Nullable Long> storedTimes) {
+        this.site = site;
+        this.membership = membership;
+        this.storedTimes = storedTimes;
+    }
+
+    synchronized WorkerSample adjustSample(WorkerSample sample, long nowMs) {
+        SiteAssignment assignment = membership.getAssignments().get().get(site);
+        if (assignment == null) {
+            return sample;
+        }
+        Map<ProgressKey, Ownership> previous = ownerships;
+        ownerships = new HashMap<>();
+        Update update = new Update(assignment, previous, nowMs);
+        return new WorkerSample(
+                sample.uptimeMs(),
+                sample.flows().stream()
+                        .map(flow -> flow.withLag(update.continueAge(
+                                Kind.RECORDS, flow.origin(), flow.lagMs(), !flow.initialCopyPending())))
+                        .toList(),
+                sample.checkpoints().stream()
+                        .map(source -> source.withAge(update.continueAge(
+                                Kind.POSITIONS, source.source(), source.ageMs(), source.initialImportComplete())))
+                        .toList(),
+                sample.traffic(),
+                sample.unsent());
+    }
+
+    /** Returns the wall-clock time up to which each owned shard was complete in the last sample. */
+    synchronized Map<ProgressKey, Long> getCompleteTimes() {
+        Map<ProgressKey, Long> times = new HashMap<>();
+        ownerships.forEach((key, ownership) -> times.put(key, ownership.completeUntilMs()));
+        return times;
+    }
+
+    private final class Update {
+        private final SiteAssignment assignment;
+        private final Map<ProgressKey, Ownership> previous;
+        private final long nowMs;
+
+        Update(SiteAssignment assignment, Map<ProgressKey, Ownership> previous, long nowMs) {
+            this.assignment = assignment;
+            this.previous = previous;
+            this.nowMs = nowMs;
+        }
+
+        long continueAge(Kind kind, String remoteSite, long measuredAgeMs, boolean caughtUp) {
+            List<WorkerInfo> owners = kind == Kind.POSITIONS
+                    ? assignment.positionOwners()
+                    : assignment.sinkOwners().getOrDefault(remoteSite, List.of());
+            long measuredMs = nowMs - measuredAgeMs;
+            long oldestMs = measuredMs;
+            for (int shard = 0; shard < owners.size(); shard++) {
+                ProgressKey key = new ProgressKey(kind, remoteSite, shard);
+                Ownership ownership = owners.get(shard).equals(membership.getSelf()) ? findOwnership(key) : null;
+                if (ownership != null) {
+                    boolean superseded = caughtUp && measuredMs > ownership.takeoverMs() + STATUS_DELAY_MS;
+                    long inheritedMs = superseded ? Long.MAX_VALUE : ownership.inheritedMs();
+                    ownerships.put(
+                            key, new Ownership(ownership.takeoverMs(), inheritedMs, Math.min(measuredMs, inheritedMs)));
+                    oldestMs = caughtUp && measuredMs > ownership.takeoverMs()
+                            ? oldestMs
+                            : Math.min(oldestMs, inheritedMs);
+                }
+            }
+            return nowMs - oldestMs;
+        }
+
+        private @Nullable Ownership findOwnership(ProgressKey key) {
+            Long storedMs = previous.containsKey(key) ? null : storedTimes.apply(key);
+            return storedMs == null
+                    ? previous.get(key)
+                    : new Ownership(nowMs, nowMs - storedMs > MAX_CURRENT_AGE_MS ? storedMs : Long.MAX_VALUE, storedMs);
+        }
+    }
+}
