@@ -69,7 +69,7 @@ public final class BrokerProbe implements AutoCloseable {
                 .getBrokerClient()
                 .send(
                         brokerId,
-                        ConnectionRange.LOOKUP.getFirstIndex(),
+                        ConnectionRange.UNCOMMITTED_FETCH.getFirstIndex(),
                         new MetadataRequest.Builder(List.of(), false),
                         (MetadataResponse response) -> {
                             int nowMs = clock.getTimeMs();

@@ -43,6 +43,7 @@ final class GroupOffsetClient {
     private static final int COMMIT_CONNECTION_COUNT = 48;
 
     private static final int MIN_COMMIT_CONNECTIONS_PER_BROKER = 4;
+    private static final int OBSERVER_CONNECTION_COUNT = 7;
     private static final int MAX_GROUPS_PER_REQUEST = 200;
 
     private final BrokerClient brokers;
@@ -119,7 +120,7 @@ final class GroupOffsetClient {
                 findCoordinator(groups.get(0)),
                 requireStable
                         ? selectConsumerConnection(groups.get(0))
-                        : ConnectionRange.COMMITTED_FETCH.selectIndex(fetchCount++),
+                        : ConnectionRange.INDEX_COUNT + Math.floorMod(fetchCount++, OBSERVER_CONNECTION_COUNT),
                 OffsetFetchRequest.Builder.forTopicNames(request, false),
                 (OffsetFetchResponse response) -> {
                     Map<GroupHistory, long[]> result = new LinkedHashMap<>();
@@ -152,8 +153,9 @@ final class GroupOffsetClient {
     private int selectConsumerConnection(GroupHistory group) {
         int brokerCount = Math.max(1, brokers.getMetadata().fetch().nodes().size());
         int connectionCount = Math.max(MIN_COMMIT_CONNECTIONS_PER_BROKER, COMMIT_CONNECTION_COUNT / brokerCount);
-        return ConnectionRange.GROUP_WRITE.selectIndex(
-                Math.floorMod(group.getGroupId().hashCode(), connectionCount));
+        return ConnectionRange.INDEX_COUNT
+                + OBSERVER_CONNECTION_COUNT
+                + Math.floorMod(group.getGroupId().hashCode(), connectionCount);
     }
 
     private OffsetFetchRequestGroup createFetchGroup(GroupHistory group) {

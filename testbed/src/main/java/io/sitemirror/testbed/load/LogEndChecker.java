@@ -76,7 +76,7 @@ final class LogEndChecker {
         }
         brokers.send(
                 brokerId,
-                ConnectionRange.LOOKUP.getFirstIndex(),
+                ConnectionRange.UNCOMMITTED_FETCH.getFirstIndex(),
                 ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
                         .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(partitions)),
                 (ListOffsetsResponse response) -> {

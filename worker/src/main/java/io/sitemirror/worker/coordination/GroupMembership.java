@@ -7,6 +7,7 @@ import io.sitemirror.worker.kafka.membership.BrokerGroupProtocol;
 import io.sitemirror.worker.kafka.membership.GroupProtocol;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ public final class GroupMembership implements Membership, AutoCloseable {
         this.stopScheduler = stopScheduler;
         // Other sites would otherwise repeat their handshakes while this worker waits for its brokers.
         Announcer directoryAnnouncer = new Announcer(context, Service.DIRECTORY);
-        registry.getIdentity()
+        FaultHandler.guardStage(registry.getIdentity()
                 .thenAccept(identity -> context.scheduler().execute(() -> {
                     if (!leaving) {
                         coordinator = new SiteCoordinator(
@@ -47,7 +48,7 @@ public final class GroupMembership implements Membership, AutoCloseable {
                         earlyConfirmations.forEach(coordinator.getMember()::confirmAssignment);
                         coordinator.getMember().joinGroup();
                     }
-                }));
+                })));
     }
 
     /** Starts a thread that joins the group once {@code registry} is loaded. */

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.coordination;
 
+import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.status.WorkerSample;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class WarmUp {
     /** Samples the worker on {@code executor}. The first step begins when {@code assigned} is true. */
     public void start(ScheduledExecutorService executor, Supplier<WorkerSample> sampler, BooleanSupplier assigned) {
         executor.scheduleWithFixedDelay(
-                () -> addSample(sampler.get(), assigned.getAsBoolean()),
+                FaultHandler.guardTask(() -> addSample(sampler.get(), assigned.getAsBoolean())),
                 0,
                 SAMPLE_INTERVAL.toMillis(),
                 TimeUnit.MILLISECONDS);

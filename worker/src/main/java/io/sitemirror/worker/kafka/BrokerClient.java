@@ -2,20 +2,24 @@ package io.sitemirror.worker.kafka;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.ClientRequest;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.utils.Time;
@@ -28,25 +32,17 @@ import org.jspecify.annotations.Nullable;
  * <p>Each request gets exactly one callback, never from inside {@link #send}. Nothing is retried here.
  */
 public final class BrokerClient {
-    /** The broker ID that selects the least loaded broker. */
+    /** The broker ID that selects a responsive broker. */
     public static final int ANY_BROKER = -1;
 
     private static final long CONNECTION_POLL_TIMEOUT_MS = 20;
 
-    private record UnsentRequest(ClientRequest request, Consumer<KafkaException> onFailure) {}
-
-    /** NetworkClient keys connections by ID string and parses it as an integer, so leading zeros add a connection. */
-    private static final class AdditionalConnection extends Node {
-        AdditionalConnection(Node broker, int connectionIndex) {
-            super(
-                    broker.id(),
-                    broker.host(),
-                    broker.port(),
-                    broker.rack(),
-                    false,
-                    getConnectionId(broker.id(), connectionIndex));
-        }
-    }
+    private record UnsentRequest(
+            AbstractRequest.Builder<?> request,
+            long createdMs,
+            int timeoutMs,
+            RequestCompletionHandler onCompletion,
+            Consumer<KafkaException> onFailure) {}
 
     private record SendQueue(Node node, ArrayDeque<UnsentRequest> requests) {}
 
@@ -55,23 +51,31 @@ public final class BrokerClient {
     private final Map<Integer, Node> unlistedBrokers = new HashMap<>();
     private final Metrics metrics = new Metrics();
     private final BufferRecycler buffers = new BufferRecycler();
-    private final ResponsiveBrokers responsiveBrokers;
+    private final ConnectionRouter router;
+
+    /** The connections that queued requests are waiting to be established. */
+    private final Set<String> connectingIds = new HashSet<>();
+
     private final Executor callbackExecutor;
     private final TopicMetadata metadata;
     private final NetworkClient client;
-    private final StallMonitor stallMonitor;
+
     private final int requestTimeoutMs;
 
-    BrokerClient(Map<String, Object> clientProperties, ResponsiveBrokers responsiveBrokers, Executor callbackExecutor) {
-        this.responsiveBrokers = responsiveBrokers;
+    BrokerClient(Map<String, Object> clientProperties, Executor callbackExecutor) {
         this.callbackExecutor = callbackExecutor;
         AdminClientConfig config = new AdminClientConfig(clientProperties);
         LogContext logContext = new LogContext();
         requestTimeoutMs = config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
         metadata = new TopicMetadata(logContext);
-        client = NetworkClients.createClient(config, metadata, metrics, buffers, responsiveBrokers, logContext);
-        stallMonitor = new StallMonitor(client, metadata);
-        metadata.addUpdateListener(unlistedBrokers::clear);
+        Selector selector = NetworkClients.createSelector(config, metrics, buffers, logContext);
+        router = new ConnectionRouter(selector, this::failQueuedRequests);
+        client = NetworkClients.createClient(config, metadata, selector, router, logContext);
+        metadata.addUpdateListener(() -> {
+            unlistedBrokers.clear();
+            // Retries reconnect to a fenced broker until this loop's metadata omits it too.
+            router.closeBrokers(client, id -> metadata.fetch().nodeById(id) == null);
+        });
     }
 
     public TopicMetadata getMetadata() {
@@ -95,9 +99,11 @@ public final class BrokerClient {
         }
     }
 
-    /** Returns whether the broker has answered any event loop of this worker during the last second. */
-    boolean isResponsive(int brokerId) {
-        return responsiveBrokers.isResponsive(brokerId, Time.SYSTEM.milliseconds());
+    /** Fails the requests to brokers that the cluster has replaced, without waiting for their timeout. */
+    void applyView(ClusterView view) {
+        if (router.applyView(view, client, Time.SYSTEM.milliseconds())) {
+            metadata.requestUpdate(true);
+        }
     }
 
     /** Returns the configured {@code request.timeout.ms}. */
@@ -152,23 +158,25 @@ public final class BrokerClient {
             Consumer<R> onResponse,
             Consumer<KafkaException> onFailure) {
         long nowMs = Time.SYSTEM.milliseconds();
-        ClientRequest clientRequest = client.newClientRequest(
-                node.idString(),
-                request,
-                nowMs,
-                true,
-                timeoutMs,
-                response -> complete(response, onResponse, onFailure));
-        stallMonitor.onRequestQueued(node.idString(), nowMs);
+        if (node.id() < 0) {
+            router.recordFallback(node, nowMs);
+        }
+        enqueueRequest(
+                node,
+                new UnsentRequest(
+                        request, nowMs, timeoutMs, response -> complete(response, onResponse, onFailure), onFailure));
+    }
+
+    private void enqueueRequest(Node node, UnsentRequest request) {
         sendQueues
                 .computeIfAbsent(node.idString(), id -> new SendQueue(node, new ArrayDeque<>()))
                 .requests()
-                .add(new UnsentRequest(clientRequest, onFailure));
+                .add(request);
     }
 
-    /** Closes one connection, which fails its in-flight requests without waiting for their timeout. */
-    public void disconnect(int brokerId, int connectionIndex) {
-        client.disconnect(getConnectionId(brokerId, connectionIndex));
+    /** Returns whether the broker has recently refused this connection while it served another. */
+    public boolean isRefused(int brokerId, int connectionIndex) {
+        return router.isRefused(brokerId, connectionIndex, Time.SYSTEM.milliseconds());
     }
 
     /** Returns whether a connection has ended since its last response. If it has not, a request that is sent in the same task uses that connection or fails. */
@@ -177,27 +185,39 @@ public final class BrokerClient {
         return node == null || client.connectionFailed(node);
     }
 
-    private static String getConnectionId(int brokerId, int connectionIndex) {
-        return "0".repeat(connectionIndex) + brokerId;
-    }
-
     void poll(long timeoutMs) {
         long nowMs = Time.SYSTEM.milliseconds();
         long pollTimeoutMs = timeoutMs;
         for (Iterator<SendQueue> queues = sendQueues.values().iterator(); queues.hasNext(); ) {
             SendQueue queue = queues.next();
+            boolean wasClosed = !router.hasSocket(queue.node());
             while (!queue.requests().isEmpty() && client.ready(queue.node(), nowMs)) {
-                stallMonitor.onRequestDequeued(queue.node().idString());
-                client.send(queue.requests().remove().request(), nowMs);
+                UnsentRequest unsent = queue.requests().remove();
+                client.send(
+                        client.newClientRequest(
+                                queue.node().idString(),
+                                unsent.request(),
+                                unsent.createdMs(),
+                                true,
+                                unsent.timeoutMs(),
+                                unsent.onCompletion()),
+                        nowMs);
+                connectingIds.remove(queue.node().idString());
             }
             if (queue.requests().isEmpty()) {
                 queues.remove();
             } else {
                 pollTimeoutMs = Math.min(pollTimeoutMs, CONNECTION_POLL_TIMEOUT_MS);
+                if (wasClosed && !client.connectionFailed(queue.node())) {
+                    connectingIds.add(queue.node().idString());
+                }
             }
         }
         client.poll(pollTimeoutMs, nowMs);
-        stallMonitor.checkConnections(Time.SYSTEM.milliseconds());
+        router.closeFallbacks(client, nowMs);
+        if (!connectingIds.isEmpty()) {
+            List.copyOf(connectingIds).forEach(id -> redirectIfRefused(id, nowMs));
+        }
         sendQueues.values().removeIf(queue -> failUnsendableRequests(queue, nowMs));
         metadata.takeListenersToNotify().forEach(callbackExecutor::execute);
     }
@@ -224,7 +244,28 @@ public final class BrokerClient {
         }
         Node listedBroker = metadata.fetch().nodeById(brokerId);
         Node broker = listedBroker == null ? unlistedBrokers.get(brokerId) : listedBroker;
-        return broker == null || connectionIndex == 0 ? broker : new AdditionalConnection(broker, connectionIndex);
+        return broker == null || connectionIndex == 0
+                ? broker
+                : router.selectConnection(broker, connectionIndex, nowMs);
+    }
+
+    private void redirectIfRefused(String connectionId, long nowMs) {
+        SendQueue queue = sendQueues.get(connectionId);
+        if (queue != null && !client.connectionFailed(queue.node())) {
+            return;
+        }
+        connectingIds.remove(connectionId);
+        Node substitute = queue == null ? null : router.recordConnectionFailure(queue.node(), nowMs);
+        if (queue != null && substitute != null) {
+            sendQueues.remove(connectionId);
+            queue.requests().forEach(request -> enqueueRequest(substitute, request));
+        }
+    }
+
+    /** A queued request must not reach the connection's successor; see {@link #isDisconnected}. */
+    private void failQueuedRequests(String connectionId) {
+        sendQueues.computeIfPresent(
+                connectionId, (id, queue) -> failUnsendableRequests(queue, Time.SYSTEM.milliseconds()) ? null : queue);
     }
 
     /** Fails the requests whose connection failed or whose timeout elapsed, and returns whether none is left. */
@@ -240,18 +281,15 @@ public final class BrokerClient {
                         authenticationFailure != null
                                 ? authenticationFailure
                                 : new DisconnectException("Cannot connect to broker " + queue.node()));
-            } else if (nowMs - unsent.request().createdTimeMs()
-                    > unsent.request().requestTimeoutMs()) {
+            } else if (nowMs - unsent.createdMs() > unsent.timeoutMs()) {
                 fail(
                         unsent.onFailure(),
-                        new TimeoutException("Broker " + queue.node() + " accepted no request for "
-                                + unsent.request().requestTimeoutMs() + " ms"));
+                        new TimeoutException(
+                                "Broker " + queue.node() + " accepted no request for " + unsent.timeoutMs() + " ms"));
             } else {
                 return false;
             }
             queue.requests().remove();
-            stallMonitor.onRequestDequeued(queue.node().idString());
-            stallMonitor.onRequestEnded(queue.node().idString(), nowMs);
         }
         return true;
     }
@@ -259,9 +297,7 @@ public final class BrokerClient {
     @SuppressWarnings("unchecked") // The request's API key determines the response class.
     private <R extends AbstractResponse> void complete(
             ClientResponse response, Consumer<R> onResponse, Consumer<KafkaException> onFailure) {
-        stallMonitor.onRequestEnded(response.destination(), response.receivedTimeMs());
         if (response.hasResponse()) {
-            responsiveBrokers.recordResponse(Integer.parseInt(response.destination()), response.receivedTimeMs());
             callbackExecutor.execute(() -> {
                 outageDetector.recordResponse(System.nanoTime());
                 onResponse.accept((R) response.responseBody());

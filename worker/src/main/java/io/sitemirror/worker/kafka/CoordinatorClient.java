@@ -81,19 +81,6 @@ public final class CoordinatorClient {
         }
     }
 
-    /** Looks up the coordinator of {@code key} again. Requests use the cached one meanwhile. */
-    public void refreshCoordinator(String key) {
-        waitingRequests
-                .computeIfAbsent(key, unused -> new ArrayList<>())
-                .add(new WaitingRequest(brokerId -> {}, failure -> {}));
-        findCoordinators();
-    }
-
-    /** Makes the next request wait for a lookup if the cached coordinator of {@code key} may be frozen. */
-    public void removeSilentCoordinator(String key) {
-        coordinatorIds.computeIfPresent(key, (unused, brokerId) -> brokers.isResponsive(brokerId) ? brokerId : null);
-    }
-
     /** Returns the cached coordinator of {@code key}, or {@link BrokerClient#ANY_BROKER}. */
     public int getCoordinatorId(String key) {
         return coordinatorIds.getOrDefault(key, BrokerClient.ANY_BROKER);

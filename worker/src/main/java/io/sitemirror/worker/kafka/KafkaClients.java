@@ -2,14 +2,18 @@ package io.sitemirror.worker.kafka;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** Creates clients for one site from its pass-through properties. The caller closes them. */
 public final class KafkaClients {
@@ -22,8 +26,10 @@ public final class KafkaClients {
             CommonClientConfigs.SEND_BUFFER_CONFIG, "-1",
             CommonClientConfigs.RECEIVE_BUFFER_CONFIG, "-1");
 
-    private final ResponsiveBrokers responsiveBrokers = new ResponsiveBrokers();
+    private static final long IDLE_MARGIN_MS = 5_000;
+
     private final Map<String, ?> siteProperties;
+    private @Nullable SiteEventLoops eventLoops;
 
     public KafkaClients(Map<String, ?> siteProperties) {
         this.siteProperties = Map.copyOf(siteProperties);
@@ -37,7 +43,7 @@ public final class KafkaClients {
 
     /**
      * Returns a factory whose clients leave a frozen broker after 2 s, unless the site sets {@code request.timeout.ms}. It is
-     * for the small requests that a starting worker sends with stock clients, which have no {@link StallMonitor}.
+     * for the small requests that a starting worker sends with stock clients, which choose their own brokers.
      */
     public KafkaClients withShortRequestTimeout() {
         Map<String, Object> properties = new HashMap<>(siteProperties);
@@ -48,9 +54,16 @@ public final class KafkaClients {
     /** Returns a factory whose clients omit a bootstrap server that is frozen now. Blocks for at most 2 s. */
     public KafkaClients withResponsiveBootstrapServers() {
         Map<String, Object> properties = new HashMap<>(siteProperties);
-        BootstrapProbe.findResponsiveServers(this)
-                .ifPresent(servers ->
-                        properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, String.join(",", servers)));
+        SiteEventLoops loops = retainEventLoops();
+        loops.getService()
+                .getResponsiveServers()
+                .join()
+                .ifPresent(servers -> properties.put(
+                        CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
+                        servers.stream()
+                                .map(server -> Utils.formatAddress(server.host(), server.port()))
+                                .collect(Collectors.joining(","))));
+        loops.release();
         return new KafkaClients(properties);
     }
 
@@ -63,7 +76,7 @@ public final class KafkaClients {
     }
 
     public Admin createAdmin(String name) {
-        Map<String, Object> properties = createProperties(name);
+        Map<String, Object> properties = createStockProperties(name);
         properties.putIfAbsent(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
         return Admin.create(properties);
     }
@@ -71,7 +84,7 @@ public final class KafkaClients {
     /** Returns a consumer without a group, which creates no topic and resets its position to the log start. */
     public KafkaConsumer<byte[], byte[]> createConsumer(
             String name, IsolationLevel isolation, Map<String, ?> overrides) {
-        Map<String, Object> properties = createProperties(name);
+        Map<String, Object> properties = createStockProperties(name);
         properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
@@ -83,12 +96,24 @@ public final class KafkaClients {
 
     /** Starts a thread named {@code name} with its own broker connections. */
     public KafkaEventLoop startEventLoop(String name) {
-        KafkaEventLoop eventLoop = createEventLoop(name);
-        eventLoop.start();
-        return eventLoop;
+        return retainEventLoops().startEventLoop(name, createProperties(name));
     }
 
-    KafkaEventLoop createEventLoop(String name) {
-        return new KafkaEventLoop(name, createProperties(name), responsiveBrokers);
+    private synchronized SiteEventLoops retainEventLoops() {
+        if (eventLoops == null || !eventLoops.tryRetain()) {
+            eventLoops = new SiteEventLoops(createProperties("metadata"));
+        }
+        return eventLoops;
+    }
+
+    /** A stock client keeps its bootstrap connection until that is idle, as which it also counts a slow request. */
+    private Map<String, Object> createStockProperties(String name) {
+        Map<String, Object> properties = createProperties(name);
+        long requestTimeoutMs = (Integer) ConfigDef.parseType(
+                CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG,
+                properties.get(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG),
+                ConfigDef.Type.INT);
+        properties.putIfAbsent(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG, requestTimeoutMs + IDLE_MARGIN_MS);
+        return properties;
     }
 }

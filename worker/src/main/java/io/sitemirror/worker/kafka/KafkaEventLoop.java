@@ -2,6 +2,7 @@ package io.sitemirror.worker.kafka;
 
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.DaemonThreads;
+import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.SystemClockScheduler;
 import io.sitemirror.worker.runtime.TimerQueue;
 import java.time.Duration;
@@ -16,7 +17,7 @@ import java.util.concurrent.locks.LockSupport;
  * <p>An exception from a task or callback is a bug: it ends the thread and reaches the uncaught exception handler.
  */
 public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable {
-    private static final long MAX_POLL_TIMEOUT_NANOS = StallMonitor.CHECK_INTERVAL_MS * 1_000_000;
+    private static final long MAX_POLL_TIMEOUT_NANOS = 500_000_000;
     /** Bounds how long a queue of tasks delays timers, requests and responses. */
     private static final long TASK_NANOS_PER_POLL = 2_000_000;
 
@@ -29,13 +30,18 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
     private final TimerQueue timers = new TimerQueue();
     private final BrokerClient brokerClient;
     private final Thread thread;
+    private final Cancellable viewSubscription;
+    private final Runnable onStopped;
     private volatile boolean polling;
     private boolean running = true;
     private int emptyPollCount;
     private long coalescingEndNanos = System.nanoTime();
 
-    KafkaEventLoop(String name, Map<String, Object> clientProperties, ResponsiveBrokers responsiveBrokers) {
-        brokerClient = new BrokerClient(clientProperties, responsiveBrokers, tasks::add);
+    KafkaEventLoop(
+            String name, Map<String, Object> clientProperties, ObservableValue<ClusterView> view, Runnable onStopped) {
+        this.onStopped = onStopped;
+        brokerClient = new BrokerClient(clientProperties, tasks::add);
+        viewSubscription = view.subscribe(this, brokerClient::applyView);
         thread = DaemonThreads.createThread(name, this::run);
     }
 
@@ -95,7 +101,9 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
                 coalesceReads();
             }
         } finally {
+            viewSubscription.cancel();
             brokerClient.close();
+            onStopped.run();
         }
     }
 

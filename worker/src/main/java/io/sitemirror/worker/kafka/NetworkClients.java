@@ -10,7 +10,6 @@ import org.apache.kafka.clients.LeastLoadedNode;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.NetworkReceive;
@@ -24,16 +23,9 @@ final class NetworkClients {
 
     private NetworkClients() {}
 
-    static NetworkClient createClient(
-            AbstractConfig config,
-            Metadata metadata,
-            Metrics metrics,
-            BufferRecycler buffers,
-            ResponsiveBrokers responsiveBrokers,
-            LogContext logContext) {
-        List<String> bootstrapServers = config.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
-        ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrapServers, metadata);
-        Selector selector = new Selector(
+    static Selector createSelector(
+            AbstractConfig config, Metrics metrics, BufferRecycler buffers, LogContext logContext) {
+        return new Selector(
                 NetworkReceive.UNLIMITED,
                 config.getLong(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG),
                 metrics,
@@ -45,6 +37,16 @@ final class NetworkClients {
                 ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
                 buffers,
                 logContext);
+    }
+
+    static NetworkClient createClient(
+            AbstractConfig config,
+            Metadata metadata,
+            Selector selector,
+            ConnectionRouter router,
+            LogContext logContext) {
+        List<String> bootstrapServers = config.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
+        ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrapServers, metadata);
         return new NetworkClient(
                 /* metadataUpdater= */ null,
                 metadata,
@@ -72,16 +74,7 @@ final class NetworkClients {
                 config.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG)) {
             @Override
             public LeastLoadedNode leastLoadedNode(long nowMs) {
-                LeastLoadedNode leastLoaded = super.leastLoadedNode(nowMs);
-                if (leastLoaded.node() == null) {
-                    return leastLoaded;
-                }
-                Node broker = responsiveBrokers.selectBroker(
-                        leastLoaded.node(),
-                        metadata.fetch().nodes(),
-                        node -> !connectionFailed(node) || connectionDelay(node, nowMs) == 0,
-                        nowMs);
-                return new LeastLoadedNode(broker, true);
+                return router.selectAnyBroker(this, super.leastLoadedNode(nowMs), nowMs);
             }
         };
     }

@@ -33,7 +33,7 @@ public final class TopicMetadata extends Metadata {
     private static final long MAX_AGE_MS = 30_000;
     /** A response lists every partition. */
     private static final long BACKOFF_MICROS_PER_PARTITION = 20;
-    /** Below the time after which {@link StallMonitor} takes a missing response for a frozen broker. */
+
     private static final long MAX_SIZE_BACKOFF_MS = 700;
 
     private final Set<String> topics = new HashSet<>();

@@ -168,11 +168,6 @@ final class SimulatedGroupCoordinator {
         }
 
         @Override
-        public void refreshCoordinator(String routingGroup) {
-            // The model has no routing.
-        }
-
-        @Override
         public void commitOffsets(
                 ProducerIdentity producer,
                 String routingGroup,

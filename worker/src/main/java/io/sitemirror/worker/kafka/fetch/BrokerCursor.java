@@ -109,11 +109,6 @@ final class BrokerCursor implements LogCursor {
         return isolation == IsolationLevel.READ_COMMITTED ? data.lastStableOffset() : data.highWatermark();
     }
 
-    boolean hasLeaderMoved() {
-        FetchContext.Leader current = cancelled ? null : context.findLeader(partition);
-        return current != null && current.brokerId() != leader.brokerId();
-    }
-
     /** Returns whether the cursor is paused or cancelled, in which case the caller drops its reference. */
     boolean detachIfInactive() {
         detached = paused || cancelled;

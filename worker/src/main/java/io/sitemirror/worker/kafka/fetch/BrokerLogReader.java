@@ -17,7 +17,6 @@ import org.apache.kafka.common.TopicPartition;
  * <p>The reader adds topics to the loop's metadata and never removes them, because the loop's owner may share them.
  */
 public final class BrokerLogReader implements LogReader {
-    private static final int LOOKUP_CONNECTION_INDEX = ConnectionRange.LOOKUP.getFirstIndex();
 
     private final FetchContext context;
     private final OffsetLookup offsetLookup;
@@ -32,10 +31,10 @@ public final class BrokerLogReader implements LogReader {
      */
     public BrokerLogReader(KafkaEventLoop eventLoop, Duration fetchInterval) {
         context = new FetchContext(eventLoop, fetchInterval);
-        offsetLookup = new OffsetLookup(context, LOOKUP_CONNECTION_INDEX, IsolationLevel.READ_UNCOMMITTED);
-        committedOffsetLookup = new OffsetLookup(context, LOOKUP_CONNECTION_INDEX, IsolationLevel.READ_COMMITTED);
-        producerLookup = new ProducerLookup(context, LOOKUP_CONNECTION_INDEX);
-        epochLookup = new EpochLookup(context, LOOKUP_CONNECTION_INDEX);
+        offsetLookup = new OffsetLookup(context, ConnectionRange.LOOKUP_INDEX, IsolationLevel.READ_UNCOMMITTED);
+        committedOffsetLookup = new OffsetLookup(context, ConnectionRange.LOOKUP_INDEX, IsolationLevel.READ_COMMITTED);
+        producerLookup = new ProducerLookup(context, ConnectionRange.LOOKUP_INDEX);
+        epochLookup = new EpochLookup(context, ConnectionRange.LOOKUP_INDEX);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.TopicMetadata;
+import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.Collections;
@@ -30,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the cursors and lookups of one reader share: leader metadata, fetchers and the retry policy. */
 final class FetchContext {
-    private static final long INITIAL_BACKOFF_MS = 10;
-    private static final long MAX_BACKOFF_MS = 500;
+    private static final Duration INITIAL_BACKOFF = Duration.ofMillis(10);
+    private static final Duration MAX_BACKOFF = Duration.ofMillis(500);
 
     /** The broker prepares one response while the other is being received. */
     private static final int MIN_CATCH_UP_FETCHER_COUNT = 2;
@@ -139,7 +140,7 @@ final class FetchContext {
     final class Retry {
         private final Runnable operation;
         private final Consumer<KafkaException> onError;
-        private long backoffMs = INITIAL_BACKOFF_MS;
+        private final Backoff backoff = new Backoff(INITIAL_BACKOFF, MAX_BACKOFF);
         private int firstMetadataVersion;
 
         Retry(Runnable operation, Consumer<KafkaException> onError) {
@@ -148,17 +149,16 @@ final class FetchContext {
         }
 
         void resetBackoff() {
-            backoffMs = INITIAL_BACKOFF_MS;
+            backoff.reset();
         }
 
         /** Refreshes the metadata, schedules the operation, and reports {@code error} unless it is routine. */
         void scheduleAfterError(@Nullable KafkaException error) {
             int metadataVersion = metadata.requestUpdate(false);
-            if (backoffMs == INITIAL_BACKOFF_MS) {
+            if (backoff.getDelay().equals(INITIAL_BACKOFF)) {
                 firstMetadataVersion = metadataVersion;
             }
-            eventLoop.schedule(Duration.ofMillis(backoffMs), operation);
-            backoffMs = Math.min(backoffMs * 3 / 2, MAX_BACKOFF_MS);
+            eventLoop.schedule(backoff.nextDelay(), operation);
             if (error != null && isReportable(error)) {
                 onError.accept(error);
             }
@@ -168,7 +168,7 @@ final class FetchContext {
         void scheduleWithoutLeader(String topic, Uuid topicId) {
             // The first response after a failure may answer a request that did not name the topic.
             boolean metadataCurrent =
-                    backoffMs > INITIAL_BACKOFF_MS && metadata.updateVersion() - firstMetadataVersion >= 2;
+                    !backoff.getDelay().equals(INITIAL_BACKOFF) && metadata.updateVersion() - firstMetadataVersion >= 2;
             KafkaException error = metadataCurrent ? findTopicError(topic, topicId) : null;
             scheduleAfterError(null);
             if (error != null) {

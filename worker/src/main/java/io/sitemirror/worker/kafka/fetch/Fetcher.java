@@ -1,6 +1,5 @@
 package io.sitemirror.worker.kafka.fetch;
 
-import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,8 +16,6 @@ import org.apache.kafka.common.requests.FetchResponse;
 
 /** One broker connection with at most one fetch in flight. */
 abstract class Fetcher {
-
-    private static final Duration LEADER_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     /** A partition as fetch responses identify it. */
     record PartitionKey(Uuid topicId, int partition) {}
@@ -86,18 +83,17 @@ abstract class Fetcher {
             return;
         }
         long sentNanos = context.getScheduler().getNanoTime();
-        Cancellable leaderCheck = context.getScheduler().scheduleRepeatedly(LEADER_CHECK_INTERVAL, this::checkLeaders);
         context.getClient()
                 .<FetchResponse>send(
                         brokerId,
                         connectionIndex,
                         new FetchRequest.SimpleBuilder(request),
                         context.getClient().getRequestTimeoutMs() + request.maxWaitMs(),
-                        response -> completeFetch(leaderCheck, () -> {
+                        response -> completeFetch(() -> {
                             onResponse(response.data(), sentNanos);
                             releaseBuffer(response.data());
                         }),
-                        failure -> completeFetch(leaderCheck, () -> failAllCursors(failure)));
+                        failure -> completeFetch(() -> failAllCursors(failure)));
     }
 
     /** All records of a response are slices of one buffer, from which {@link FetchedPartition} has copied them. */
@@ -112,18 +108,9 @@ abstract class Fetcher {
         }
     }
 
-    private void completeFetch(Cancellable leaderCheck, Runnable handler) {
-        leaderCheck.cancel();
+    private void completeFetch(Runnable handler) {
         handler.run();
         fetchPending = false;
         scheduleFetch();
-    }
-
-    /** Ends a slow request before its timeout if the broker, which may be frozen, has lost a partition. */
-    private void checkLeaders() {
-        context.getClient().getMetadata().requestUpdate(false);
-        if (getCursors().anyMatch(BrokerCursor::hasLeaderMoved)) {
-            context.getClient().disconnect(brokerId, connectionIndex);
-        }
     }
 }

@@ -101,18 +101,12 @@ public final class BrokerGroupWriter implements GroupWriter {
                 .setProducerEpoch(producer.epoch())
                 .setGroupId(group)
                 .setTopics(List.copyOf(topics.values()));
-        coordinators.removeSilentCoordinator(routingGroup);
         sendCommit(routingGroup, data, MAX_RETRY_COUNT, onResult, onFailure);
     }
 
     @Override
     public boolean hasIdleConnection(String routingGroup) {
         return getPool(coordinators.getCoordinatorId(routingGroup)).hasIdleConnection();
-    }
-
-    @Override
-    public void refreshCoordinator(String routingGroup) {
-        coordinators.refreshCoordinator(routingGroup);
     }
 
     @Override

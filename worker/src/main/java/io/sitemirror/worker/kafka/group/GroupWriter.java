@@ -31,9 +31,6 @@ public interface GroupWriter {
             Consumer<Map<TopicPartition, KafkaException>> onResult,
             Consumer<KafkaException> onFailure);
 
-    /** Starts a lookup of the coordinator, because a commit to a former one fails. It has no callback. */
-    void refreshCoordinator(String routingGroup);
-
     /** Returns whether a commit to the coordinator of {@code routingGroup} would not queue behind another request. */
     boolean hasIdleConnection(String routingGroup);
 

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.membership;
 
+import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.CoordinatorClient;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.nio.ByteBuffer;
@@ -39,7 +40,7 @@ public final class BrokerGroupProtocol implements GroupProtocol {
     /** A pending JoinGroup or SyncGroup request blocks its connection, so heartbeats and evictions use another. */
     private static final int REBALANCE_CONNECTION_INDEX = 1;
 
-    private static final int HEARTBEAT_CONNECTION_INDEX = 2;
+    private static final int HEARTBEAT_CONNECTION_INDEX = ConnectionRange.LOOKUP_INDEX;
     private static final int REQUEST_TIMEOUT_MS = 2_000;
     private static final int MAX_SESSION_TIMEOUT_MS = 300_000;
 

@@ -2,6 +2,7 @@ package io.sitemirror.worker.kafka.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.TopicMetadata;
 import java.time.Duration;
@@ -35,6 +36,7 @@ public final class BrokerProduceClient implements ProduceClient {
     private final Map<QueueKey, ProduceQueue> queues = new HashMap<>();
     private final List<Runnable> metadataCallbacks = new ArrayList<>();
     private final KafkaEventLoop eventLoop;
+    private int maxConnectionCount = Integer.MAX_VALUE;
     private final TopicMetadata metadata;
     private final ConfigCache minInSyncReplicas;
     private final ConfigCache producerExpirations;
@@ -53,6 +55,19 @@ public final class BrokerProduceClient implements ProduceClient {
                 UNKNOWN_PRODUCER_EXPIRATION_MS,
                 this::updateProducerExpiration);
         metadata.addUpdateListener(this::onMetadataUpdate);
+    }
+
+    /** Makes this client use at most {@code count} connections per broker, and none of the bulk range. */
+    public BrokerProduceClient limitConnections(int count) {
+        maxConnectionCount = count;
+        return this;
+    }
+
+    private boolean hasBulkConnections(int brokerId) {
+        return maxConnectionCount == Integer.MAX_VALUE
+                && !ConnectionRange.BULK_PRODUCE
+                        .getIndexes()
+                        .allMatch(index -> eventLoop.getBrokerClient().isRefused(brokerId, index));
     }
 
     @Override
@@ -167,8 +182,10 @@ public final class BrokerProduceClient implements ProduceClient {
             }
             if (leaderId >= 0) {
                 queues.computeIfAbsent(
-                                new QueueKey(leaderId, batch.maxSize() >= MIN_BULK_BATCH_SIZE),
-                                key -> new ProduceQueue(eventLoop, key.brokerId(), key.bulk()))
+                                new QueueKey(
+                                        leaderId,
+                                        batch.maxSize() >= MIN_BULK_BATCH_SIZE && hasBulkConnections(leaderId)),
+                                key -> new ProduceQueue(eventLoop, key.brokerId(), key.bulk(), maxConnectionCount))
                         .add(new ProduceQueue.Append(
                                 partition, getLeaderEpoch(), knownEnd, continuity, batch, listener));
             } else {

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
@@ -85,16 +84,17 @@ final class ProduceQueue {
     private final BrokerClient brokers;
     private final int brokerId;
     private final boolean bulk;
+    private final int connectionCount;
 
     /** Creates a queue; the two values of {@code bulk} select disjoint connections. */
-    ProduceQueue(KafkaEventLoop eventLoop, int brokerId, boolean bulk) {
+    ProduceQueue(KafkaEventLoop eventLoop, int brokerId, boolean bulk, int maxConnectionCount) {
         this.eventLoop = eventLoop;
         this.brokerId = brokerId;
         this.bulk = bulk;
         brokers = eventLoop.getBrokerClient();
         ConnectionRange connections = bulk ? ConnectionRange.BULK_PRODUCE : ConnectionRange.PRODUCE;
-        IntStream.range(connections.getFirstIndex(), connections.getFirstIndex() + connections.getCount())
-                .forEach(idleConnections::add);
+        connections.getIndexes().limit(maxConnectionCount).forEach(idleConnections::add);
+        connectionCount = idleConnections.size();
     }
 
     void add(Append append) {
@@ -106,7 +106,15 @@ final class ProduceQueue {
 
     private void sendRequests() {
         while (!unsentAppends.isEmpty() && !idleConnections.isEmpty()) {
-            Request request = new Request(idleConnections.pop());
+            Integer connectionIndex = idleConnections.stream()
+                    .filter(index -> !brokers.isRefused(brokerId, index))
+                    .findFirst()
+                    .orElse(idleConnections.size() == connectionCount ? idleConnections.peek() : null);
+            if (connectionIndex == null) {
+                return;
+            }
+            idleConnections.remove(connectionIndex);
+            Request request = new Request(connectionIndex);
             while (!unsentAppends.isEmpty() && request.tryAdd(unsentAppends.element())) {
                 unsentAppends.remove();
             }

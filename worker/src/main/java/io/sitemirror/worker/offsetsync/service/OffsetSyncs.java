@@ -50,7 +50,7 @@ public final class OffsetSyncs implements AutoCloseable {
         this.catalog = catalog;
         this.problems = problems;
         eventLoop = clients.startEventLoop("offset-syncs");
-        topic = new BrokerSyncTopic(eventLoop, new BrokerProduceClient(eventLoop), internalTopics);
+        topic = new BrokerSyncTopic(eventLoop, new BrokerProduceClient(eventLoop).limitConnections(1), internalTopics);
         store = new SyncStore(eventLoop, new BrokerLogReader(eventLoop, FETCH_INTERVAL), topic, catalog, problems);
     }
 

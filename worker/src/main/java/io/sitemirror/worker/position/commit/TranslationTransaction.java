@@ -89,7 +89,6 @@ final class TranslationTransaction {
 
     void beginTransaction() {
         ShardContext io = session.getContext();
-        io.commitScheduler().execute(() -> io.commitWriter().refreshCoordinator(session.getControlGroup()));
         io.transactions()
                 .addOffsets(
                         identity,

@@ -37,7 +37,7 @@ class LogContinuityIT {
             Uuid topicId = TestTopics.createTopic(admin, PARTITION.topic(), 1).topicId();
             StaleAppender appender = new StaleAppender(
                     eventLoop,
-                    new ProduceQueue(eventLoop, 0, false),
+                    new ProduceQueue(eventLoop, 0, false, 1),
                     new TopicIdPartition(topicId, PARTITION),
                     new LogContinuity());
             await().atMost(Duration.ofMinutes(1))
