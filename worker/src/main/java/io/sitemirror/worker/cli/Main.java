@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             PositionsCommand.class,
             FailoverCommand.class,
+            ResetOffsetsCommand.class,
             VerifyCommand.class,
             ConvertCommand.class
         })

@@ -132,6 +132,7 @@ final class Worker {
                 problems,
                 internalTopics,
                 offsetSyncs::createTranslator));
+        sink.deferCopyingWhile(checkpoints::isImportPending);
 
         startOperations(
                 localSite,

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import java.util.List;
@@ -22,6 +23,11 @@ public interface PartitionRecorder {
 
     /** Returns the copy offsets of the recent calls of {@link #recordStart}, also by earlier owners. */
     List<Long> getSegmentStartOffsets();
+
+    /** Returns false if the record with {@code header} at {@code copyOffset} is known to be another application's. */
+    default boolean mayContainRecord(long copyOffset, OriginHeader header) {
+        return true;
+    }
 
     /** Returns the copy offset at which the stored syncs ended when this recorder was opened. */
     long getStoredEndOffset();

@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets partitions append at the same instant, so that their batches share produce requests. A round costs one request per
@@ -18,6 +20,8 @@ final class AppendScheduler {
     /** Large batches do not wait for the round once they add up to this size, because a larger request saves nothing more. */
     private static final long FULL_BULK_SIZE = 256 * 1024;
 
+    private static final Duration MAX_DEFERRAL = Duration.ofSeconds(2);
+
     private final ArrayDeque<Runnable> appends = new ArrayDeque<>();
     private final ArrayDeque<Runnable> bulkAppends = new ArrayDeque<>();
     private final IntSet brokerIds = new IntOpenHashSet();
@@ -25,10 +29,24 @@ final class AppendScheduler {
     private boolean roundScheduled;
     private long nextRoundNanos;
     private long bulkSize;
+    private BooleanSupplier deferralCondition = () -> false;
+    private @Nullable Long deferralEndNanos;
 
     AppendScheduler(Scheduler scheduler) {
         this.scheduler = scheduler;
         nextRoundNanos = scheduler.getNanoTime();
+    }
+
+    /** Defers the worker's first subscriptions while {@code condition} holds, for at most {@link #MAX_DEFERRAL}. */
+    void deferCopyingWhile(BooleanSupplier condition) {
+        deferralCondition = condition;
+    }
+
+    boolean isCopyingDeferred() {
+        if (deferralEndNanos == null) {
+            deferralEndNanos = scheduler.getNanoTime() + MAX_DEFERRAL.toNanos();
+        }
+        return scheduler.getNanoTime() - deferralEndNanos < 0 && deferralCondition.getAsBoolean();
     }
 
     /** Runs {@code append}, which has about {@code size} bytes to send to {@code brokerId}, by the next round. */

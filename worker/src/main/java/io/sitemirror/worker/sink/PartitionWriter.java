@@ -7,6 +7,7 @@ import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.sink.divergence.Divergence;
 import io.sitemirror.worker.sink.divergence.DivergenceResolver;
@@ -34,10 +35,10 @@ import org.jspecify.annotations.Nullable;
 /** Copies one partition: fences it in each session, subscribes where the copy ends, and appends what arrives. */
 final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Listener {
     private static final int MAX_BATCH_SIZE = 1_000_000;
-    private static final long INITIAL_BACKOFF_MS = 20;
+    private static final Duration INITIAL_BACKOFF = Duration.ofMillis(20);
     private static final long MAX_BACKOFF_MS = 1_000;
     /** A retry after dropping the queue sends its records over the link again. */
-    private static final long MAX_RESUBSCRIBE_BACKOFF_MS = 30_000;
+    private static final Duration MAX_RESUBSCRIBE_BACKOFF = Duration.ofSeconds(30);
 
     private static final Duration WRITABILITY_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
@@ -73,6 +74,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private final PartitionAppender appender;
     private final PartitionProblems problems;
     private final RecordQueue queue;
+    private final Backoff backoff = new Backoff(INITIAL_BACKOFF, MAX_RESUBSCRIBE_BACKOFF);
     private CopySettings settings;
     private State state = State.DETACHED;
     private @Nullable ProducerSession session;
@@ -294,9 +296,12 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         } else {
             problems.setError(error);
             failureNanos = context.scheduler().getNanoTime();
+            if (backoffMs == 0) {
+                backoff.reset();
+            }
             backoffMs = Math.min(
-                    Math.max(INITIAL_BACKOFF_MS, 2 * backoffMs),
-                    error instanceof RetriableException ? MAX_BACKOFF_MS : MAX_RESUBSCRIBE_BACKOFF_MS);
+                    backoff.nextDelay().toMillis(),
+                    error instanceof RetriableException ? MAX_BACKOFF_MS : Long.MAX_VALUE);
             startBackoff();
         }
     }
@@ -356,6 +361,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                         context.scheduler(),
                         context.reader(),
                         partition,
+                        getOpenCopy().recorder()::mayContainRecord,
                         context.feed(),
                         queue.getOrigin(),
                         problems::setError),
@@ -396,7 +402,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             searchCommonHistory(divergence);
         } else {
             state = State.IDLE;
-            if (isEnabled()) {
+            if (isEnabled() && !appendScheduler.isCopyingDeferred()) {
                 queue.subscribe(context.feed(), settings.topic().origin().topicId(), settings.start());
             }
         }

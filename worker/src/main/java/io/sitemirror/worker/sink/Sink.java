@@ -22,6 +22,7 @@ import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's sink: one thread that copies the shards assigned to the worker, from all origins. Thread-safe. */
@@ -73,6 +74,11 @@ public final class Sink implements AutoCloseable {
     public List<FlowStatus> getStatus() {
         SinkTask startedTask = task;
         return startedTask == null ? List.of() : startedTask.getStatus();
+    }
+
+    /** Lets a starting worker import positions before a backlog competes for its CPUs and the brokers. */
+    public void deferCopyingWhile(BooleanSupplier isImportPending) {
+        eventLoop.execute(() -> requireNonNull(task).deferCopyingWhile(isImportPending));
     }
 
     /** Stops at once. The next owner's fence resolves the batches that are in flight. */

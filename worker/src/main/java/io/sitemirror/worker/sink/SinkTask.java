@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,6 +82,10 @@ final class SinkTask {
                         context.membership().getAssignments().get().get(site))
                 ? status
                 : status.stream().map(FlowStatus::withChangedCatchUp).toList();
+    }
+
+    void deferCopyingWhile(BooleanSupplier condition) {
+        appendScheduler.deferCopyingWhile(condition);
     }
 
     void close() {

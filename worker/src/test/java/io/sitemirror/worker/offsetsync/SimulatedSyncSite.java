@@ -39,6 +39,7 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 
 /** A simulated cluster that holds one origin partition, its copy and the sync topic, with workers that use them. */
 final class SimulatedSyncSite {
+    static final ProducerIdentity SINK_PRODUCER = new ProducerIdentity("", 500, (short) 1);
     static final TopicPartition ORIGIN = new TopicPartition("orders", 0);
     static final TopicPartition COPY = new TopicPartition("north.orders", 0);
     static final int SHARD = SiteAssignment.getShard(ORIGIN.topic(), 0, SyncTopic.PARTITION_COUNT);
@@ -88,8 +89,8 @@ final class SimulatedSyncSite {
     long copyRecord(PartitionRecorder recorder, OriginHeader header) {
         SimulatedLog log = cluster.getLog(COPY);
         Header[] headers = {new RecordHeader(OriginHeader.KEY, header.encode())};
-        long offset =
-                log.appendRecords(List.of(new LogRecord(0, scheduler.getCurrentTimeMillis(), null, null, headers)));
+        long offset = log.appendRecords(
+                SINK_PRODUCER, List.of(new LogRecord(0, scheduler.getCurrentTimeMillis(), null, null, headers)));
         recorder.recordAppend(offset, header.leaderEpoch(), header.offset());
         recorder.recordCopyEnd(offset + 1, log.getLeaderEpoch());
         return offset;

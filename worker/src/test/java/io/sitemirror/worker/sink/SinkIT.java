@@ -9,6 +9,7 @@ import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.kafka.BrokerTransactionClient;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.TimestampSearch;
 import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
@@ -34,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -41,6 +43,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -184,6 +187,30 @@ class SinkIT {
             });
             assertCopyEqualsOrigin("read_uncommitted");
             closeClients();
+        }
+    }
+
+    @Test
+    void findsARecordByTimeAlthoughTheBrokerFindsTheFenceMarker() {
+        LongStream.of(1_000, 2_000, 4_000, 3_000).forEach(timestamp -> origin.appendRecord(0, timestamp, 10));
+        origin.appendRecord(1, 1_000, 10);
+        startOwner();
+        assertCopyEqualsOrigin("read_committed");
+        List<TopicPartition> partitions = List.of(new TopicPartition(copy, 0), new TopicPartition(copy, 1));
+
+        try (var consumer = new KafkaClients(kafka.getClientProperties())
+                .createConsumer("time", IsolationLevel.READ_COMMITTED, Map.of())) {
+            Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+            assertThat(consumer.offsetsForTimes(Map.of(partitions.get(0), 3_000L))
+                            .get(partitions.get(0))
+                            .offset())
+                    .isZero();
+            assertThat(TimestampSearch.findOffsets(consumer, partitions, 3_000))
+                    .isEqualTo(Map.of(
+                            partitions.get(0),
+                            ends.get(partitions.get(0)) - 2,
+                            partitions.get(1),
+                            ends.get(partitions.get(1))));
         }
     }
 

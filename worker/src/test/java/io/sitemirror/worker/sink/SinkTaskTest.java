@@ -220,6 +220,15 @@ class SinkTaskTest extends SinkScenario {
     }
 
     @Test
+    void defersCopyingForAPendingImportButNotIndefinitely() {
+        fixture.startOwner().task().deferCopyingWhile(() -> true);
+        fixture.advanceMillis(1_500);
+        assertThat(origin.getSubscribeCount()).isZero();
+
+        copyRecords(1);
+    }
+
+    @Test
     void refillsRecreatedCopy() {
         fixture.startOwner();
         copyRecords(5);

@@ -131,6 +131,11 @@ public final class SimulatedLog {
                 new ProducerIdentity("", -1, (short) -1), LogBatch.Kind.NON_TRANSACTIONAL, "none", -1, -1, records);
     }
 
+    /** Appends {@code records} with the ID and epoch of {@code producer} but no check, and returns the first offset. */
+    public long appendRecords(ProducerIdentity producer, List<LogRecord> records) {
+        return addRecords(producer, LogBatch.Kind.NON_TRANSACTIONAL, "none", -1, -1, records);
+    }
+
     /** Appends {@code records} in a transaction that {@link #appendMarker} ends, and returns the first offset. */
     public long appendTransactionalRecords(ProducerIdentity producer, List<LogRecord> records) {
         checkEpoch(producer);

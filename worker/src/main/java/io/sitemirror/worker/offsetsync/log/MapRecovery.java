@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
@@ -217,7 +218,14 @@ public final class MapRecovery implements Cancellable {
                 completionHandler.accept(endOffset);
                 return;
             }
-            reader.scanHeaders(startOffset, endOffset, leaderEpoch, new PartitionReader.HeaderListener() {
+            StoredTail tail = validMap.getStoredTail();
+            boolean followsTail =
+                    tail != null && startOffset == validMap.progress().copyEndOffset();
+            CopiedBatchFilter filter = new CopiedBatchFilter(
+                    (offset, header) -> !followsTail || builder.continuesSegment(header),
+                    followsTail ? tail : null,
+                    copiedEndOffset);
+            reader.scanHeaders(startOffset, endOffset, leaderEpoch, filter, new PartitionReader.HeaderListener() {
                 @Override
                 public boolean onHeader(long copyOffset, OriginHeader header) {
                     return copyOffset >= copiedEndOffset || headerHandler.test(copyOffset, header);

@@ -100,7 +100,13 @@ public final class PartitionReader {
 
     /** Reads the headers from {@code startOffset} up to {@code endOffset}, which {@code maxLeaderEpoch} had reached. */
     public void scanHeaders(long startOffset, long endOffset, int maxLeaderEpoch, HeaderListener listener) {
-        HeaderScan scan = new HeaderScan(endOffset, maxLeaderEpoch, listener);
+        scanHeaders(startOffset, endOffset, maxLeaderEpoch, new CopiedBatchFilter((offset, header) -> true), listener);
+    }
+
+    /** Scans the headers of the batches that {@code filter} accepts. */
+    public void scanHeaders(
+            long startOffset, long endOffset, int maxLeaderEpoch, CopiedBatchFilter filter, HeaderListener listener) {
+        HeaderScan scan = new HeaderScan(endOffset, maxLeaderEpoch, filter, listener);
         scan.register(
                 reader.openCursor(partition, LogPosition.ofOffset(startOffset), IsolationLevel.READ_UNCOMMITTED, scan));
     }
@@ -150,10 +156,12 @@ public final class PartitionReader {
 
     private final class HeaderScan extends Operation implements LogListener {
         private final int maxLeaderEpoch;
+        private final CopiedBatchFilter filter;
         private final HeaderListener listener;
         private long endOffset;
 
-        HeaderScan(long endOffset, int maxLeaderEpoch, HeaderListener listener) {
+        HeaderScan(long endOffset, int maxLeaderEpoch, CopiedBatchFilter filter, HeaderListener listener) {
+            this.filter = filter;
             this.endOffset = endOffset;
             this.maxLeaderEpoch = maxLeaderEpoch;
             this.listener = listener;
@@ -172,7 +180,9 @@ public final class PartitionReader {
                 if (batch.isMarker()) {
                     listener.onMarker();
                 }
-                deliverHeaders(batch);
+                if (filter.acceptBatch(batch)) {
+                    deliverHeaders(batch);
+                }
             }
             long nextOffset = chunk.nextPosition().offset();
             if (nextOffset >= endOffset || !listener.shouldFetch(nextOffset)) {

@@ -86,6 +86,21 @@ public record OffsetMap(List<Segment> segments, List<RetentionLoss> losses, Sync
         return index;
     }
 
+    /** Returns false if this map shows that the record at {@code copyOffset} is not the copy that {@code header} names. */
+    public boolean mayContainRecord(long copyOffset, OriginHeader header) {
+        int segmentIndex = findSegmentIndex(copyOffset);
+        if (segmentIndex < 0 || copyOffset >= progress.copyEndOffset()) {
+            return true;
+        }
+        if (copyOffset >= getRecordsEndOffset()
+                || !header.topicId().equals(segments.get(segmentIndex).start().topicId())) {
+            return false;
+        }
+        return progress.ranges().stream()
+                .filter(range -> findSegmentIndex(range.copyOffset()) == segmentIndex)
+                .allMatch(range -> range.permitsRecord(copyOffset, header.offset()));
+    }
+
     public OriginPosition getSegmentEnd(int index) {
         LogPosition end = index == segments.size() - 1
                 ? progress.originEnd()

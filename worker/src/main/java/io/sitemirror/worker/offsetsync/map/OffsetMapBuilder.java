@@ -82,12 +82,17 @@ public final class OffsetMapBuilder {
         }
     }
 
+    /** Returns whether a record with {@code header} can be the next one of the current segment. */
+    public boolean continuesSegment(OriginHeader header) {
+        return !segments.isEmpty()
+                && header.topicId().equals(getOriginTopicId())
+                && header.offset() >= originEndOffset
+                && header.leaderEpoch() >= originEndLeaderEpoch;
+    }
+
     /** Adds a record read from the copy, and starts a segment if its header does not continue the current one. */
     public void replayRecord(long copyOffset, OriginHeader header) {
-        if (segments.isEmpty()
-                || !header.topicId().equals(getOriginTopicId())
-                || header.offset() < originEndOffset
-                || header.leaderEpoch() < originEndLeaderEpoch) {
+        if (!continuesSegment(header)) {
             // The stream may have started before this record, so a copy that loses all records must resume at 0.
             startSegment(new OriginPosition(header.topicId(), OriginPosition.UNKNOWN_EPOCH, 0));
         }

@@ -24,6 +24,16 @@ public record OffsetRange(
         return new OffsetRange(offset, copyOffset, originOffset, recordCount, originLeaderEpoch);
     }
 
+    /** Returns whether this range's segment can have the record of {@code offsetAtOrigin} at {@code offsetInCopy}. */
+    boolean permitsRecord(long offsetInCopy, long offsetAtOrigin) {
+        if (offsetInCopy < copyOffset) {
+            return offsetInCopy < emptyFromOffset && offsetAtOrigin < originOffset;
+        }
+        return offsetInCopy < getCopyEndOffset()
+                ? offsetAtOrigin == toOriginOffset(offsetInCopy)
+                : offsetAtOrigin >= getOriginEndOffset();
+    }
+
     OffsetRange withRecordCount(long count) {
         return new OffsetRange(emptyFromOffset, copyOffset, originOffset, count, originLeaderEpoch);
     }

@@ -1,8 +1,10 @@
 package io.sitemirror.worker.offsetsync.search;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.offsetsync.log.CopiedBatchFilter;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
 import io.sitemirror.worker.offsetsync.map.RangeAccumulator;
 import java.time.Duration;
@@ -78,7 +80,7 @@ public final class HeaderCache {
     }
 
     /** Reads the headers around {@code probeOffset}, an unmapped offset of {@code split}. No read may be in progress. */
-    void loadWindow(RangeSplit split, long probeOffset, Runnable onFinished) {
+    void loadWindow(RangeSplit split, long probeOffset, OffsetMap map, Runnable onFinished) {
         loading = true;
         OffsetRange next = Objects.requireNonNull(split.next());
         int margin = budget.maxWindowRangeCount / 8;
@@ -87,6 +89,7 @@ public final class HeaderCache {
                 startOffset,
                 next.emptyFromOffset(),
                 log.getLeaderEpoch(),
+                new CopiedBatchFilter(map::mayContainRecord),
                 new WindowLoader(startOffset, probeOffset + margin, next, onFinished));
     }
 

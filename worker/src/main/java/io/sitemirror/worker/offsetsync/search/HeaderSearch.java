@@ -42,6 +42,7 @@ public final class HeaderSearch {
     private final HeaderCache cache;
     private final RecentRanges recentRanges;
     private final Runnable onResolved;
+    private OffsetMap latestMap = OffsetMap.EMPTY;
     private long notificationNanos;
     private boolean notificationPending;
 
@@ -59,6 +60,11 @@ public final class HeaderSearch {
         if (map.progress().ranges().size() > OffsetMap.MAX_RANGE_COUNT / 2) {
             recentRanges.addRanges(map.progress().ranges());
         }
+    }
+
+    /** Sets the searched map, which identifies foreign records with origin headers. */
+    public void setMap(OffsetMap map) {
+        latestMap = map;
     }
 
     /** Returns the exact split, given the offset map's {@code mappedSplit}, or null while headers are being read. */
@@ -114,7 +120,7 @@ public final class HeaderSearch {
                 unresolved.remove();
                 notificationPending = true;
             } else {
-                cache.loadWindow(search.split, probeOffset, this::continueSearches);
+                cache.loadWindow(search.split, probeOffset, latestMap, this::continueSearches);
             }
         }
         long nowNanos = reader.getNanoTime();

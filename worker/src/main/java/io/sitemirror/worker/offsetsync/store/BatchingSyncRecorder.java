@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync.store;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
@@ -252,6 +253,11 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         @Override
         public @Nullable OriginPosition getResumePosition() {
             return builder.getOriginEnd();
+        }
+
+        @Override
+        public boolean mayContainRecord(long copyOffset, OriginHeader header) {
+            return builder.build(fenceLeaderEpoch, fenceOffset, sequence).mayContainRecord(copyOffset, header);
         }
 
         @Override

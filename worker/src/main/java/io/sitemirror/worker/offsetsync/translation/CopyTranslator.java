@@ -314,6 +314,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     }
 
     private void setSearchedMap(OffsetMap map) {
+        headers.setMap(map);
         search = new CopySearch(map, log, headers);
         log.advanceEndOffset(map.progress().copyEndOffset());
     }

@@ -9,6 +9,7 @@ import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import io.sitemirror.worker.offsetsync.log.CopiedBatchFilter;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.List;
 import java.util.Optional;
@@ -85,7 +86,11 @@ final class DivergenceSearch implements LogListener, Cancellable {
 
     @Override
     public void onChunk(LogChunk chunk) {
+        CopiedBatchFilter filter = new CopiedBatchFilter(scope.mayBeCopied());
         for (LogBatch batch : chunk.batches()) {
+            if (!filter.acceptBatch(batch)) {
+                continue;
+            }
             try (RecordIterator records = batch.records().get()) {
                 LogRecord record = records.readNext();
                 OriginHeader header = record == null

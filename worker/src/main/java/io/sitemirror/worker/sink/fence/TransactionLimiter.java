@@ -1,13 +1,13 @@
 package io.sitemirror.worker.sink.fence;
 
-import io.sitemirror.worker.runtime.Backoff;
+import io.sitemirror.worker.kafka.TransactionProgress;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Bounds a worker's fence transactions in flight. A coordinator sends markers to a broker one request at a time, so
@@ -15,16 +15,16 @@ import java.util.Queue;
  */
 final class TransactionLimiter {
     private static final int MAX_IN_FLIGHT_COUNT = 4;
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
 
     private final Queue<Permit> waitingPermits = new ArrayDeque<>();
-    /** In the order of their start. */
-    private final List<Permit> activePermits = new ArrayList<>();
-
-    private final Backoff stallTimeout = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(2));
+    private final Set<Permit> activePermits = new HashSet<>();
+    private final TransactionProgress progress;
     private final Scheduler scheduler;
 
     TransactionLimiter(Scheduler scheduler) {
         this.scheduler = scheduler;
+        progress = new TransactionProgress(scheduler);
     }
 
     /** Runs {@code transaction} in a later task. The caller cancels the result when the transaction has ended. */
@@ -39,7 +39,8 @@ final class TransactionLimiter {
         while (activePermits.size() < MAX_IN_FLIGHT_COUNT && !waitingPermits.isEmpty()) {
             Permit permit = waitingPermits.remove();
             activePermits.add(permit);
-            permit.restartStallTimer();
+            permit.startNanos = scheduler.getNanoTime();
+            permit.releaseIfStalled();
             permit.transaction.run();
         }
     }
@@ -47,6 +48,7 @@ final class TransactionLimiter {
     private final class Permit implements Cancellable {
         private final Runnable transaction;
         private Cancellable stallTimer = () -> {};
+        private long startNanos;
 
         Permit(Runnable transaction) {
             this.transaction = transaction;
@@ -54,27 +56,25 @@ final class TransactionLimiter {
 
         @Override
         public void cancel() {
-            int index = activePermits.indexOf(this);
-            if (index < 0) {
+            if (activePermits.contains(this)) {
+                progress.recordCompletion(startNanos);
+                releaseSlot();
+            } else {
                 waitingPermits.remove(this);
-                return;
             }
-            stallTimeout.reset();
-            // The later transactions may have been queued behind this one, so they are slow and not stalled.
-            activePermits.subList(index + 1, activePermits.size()).forEach(Permit::restartStallTimer);
-            release();
         }
 
         /** A stalled transaction waits for a failed broker, and must not delay those that need only other brokers. */
-        private void restartStallTimer() {
-            stallTimer.cancel();
-            stallTimer = scheduler.schedule(stallTimeout.getDelay(), () -> {
-                stallTimeout.nextDelay();
-                release();
-            });
+        private void releaseIfStalled() {
+            Duration remaining = STALL_TIMEOUT.minusNanos(progress.getStalledNanos(startNanos));
+            if (remaining.toNanos() > 0) {
+                stallTimer = scheduler.schedule(remaining, this::releaseIfStalled);
+            } else {
+                releaseSlot();
+            }
         }
 
-        private void release() {
+        private void releaseSlot() {
             stallTimer.cancel();
             activePermits.remove(this);
             scheduler.execute(TransactionLimiter.this::startTransactions);

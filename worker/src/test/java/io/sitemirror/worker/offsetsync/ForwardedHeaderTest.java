@@ -1,0 +1,58 @@
+package io.sitemirror.worker.offsetsync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An idempotent application writes records with forwarded origin headers between the copied ones. */
+class ForwardedHeaderTest extends SyncScenario {
+    private static final int FOREIGN_RECORD_COUNT = 3 * OffsetMap.MAX_RANGE_COUNT;
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, 150, false",
+        "true, 5, false",
+        "true, 150, false",
+        "true, 9000, false",
+        "false, 150, true",
+        "true, 9000, true"
+    })
+    void translatesExactly(boolean sameTopic, long forwardedOffset, boolean sinkCrashes) {
+        OriginHeader forwarded = new OriginHeader(sameTopic ? origin.getTopicId() : Uuid.ONE_UUID, 0, forwardedOffset);
+        Header[] headers = {new RecordHeader(OriginHeader.KEY, forwarded.encode())};
+        ProducerIdentity producer = SimulatedSyncSite.SINK_PRODUCER;
+        recorder.recordLastRecord(
+                10,
+                producer.producerId(),
+                producer.epoch(),
+                new RecordFingerprint(new OriginHeader(origin.getTopicId(), 0, 109), 0, 0));
+        recorder.recordProgress(createPosition(111));
+        site.advanceSeconds(2);
+        if (sinkCrashes) {
+            sink.process.kill();
+        }
+        for (int index = 0; index < FOREIGN_RECORD_COUNT; index++) {
+            copy.appendRecords(
+                    new ProducerIdentity("", 77, (short) 0), List.of(new LogRecord(0, 0, null, null, headers)));
+            copyRecords(111 + index, 112 + index);
+        }
+        site.advanceSeconds(1);
+        takeOver();
+
+        for (int index = 0; index < FOREIGN_RECORD_COUNT; index += 7) {
+            long copyOffset = 12 + 2L * index;
+            assertThat(toOrigin(copyOffset + 1, -1)).isEqualTo(createPosition(112 + index));
+            assertThat(toLocal(111 + index).offset()).isBetween(copyOffset - 1, copyOffset);
+        }
+    }
+}
