@@ -41,6 +41,8 @@ A live takeover pays nothing. A takeover of 1,000 backfilling partitions takes a
 
 ## What remains
 
+[Later](expired-transactional-ids.md), a check of the log's end replaced the idle read and most repeated markers.
+
 A successor repeats the markers that it wrote, but the next successor does not inherit that duty, so such a fence lasts at
 least `producer.id.expiration.ms`. A backfilling writer that was idle for 10 s reads the log before it appends, which
 leaves only a pause between that check and the socket write. The search covers 256 epochs, or 8 if retention has deleted

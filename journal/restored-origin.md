@@ -65,3 +65,13 @@ metadata response with them, and the test requires the exit again.
 A worker still survives a restore after which no epoch is lower. A source therefore closes its data-lane connections when a broker
 answers after a second in which none did and a request failed, so that every stream is validated again. A truncated copy
 whose epoch is exactly the former one is noticed only at its next append or marker renewal.
+
+## Two false reports
+
+A new replica learns leader epochs from the batches that it fetches. If compaction has emptied an epoch, the broker answers a position in it
+with an earlier epoch and the same offset, which was reported as `origin_diverged`. The simulated reader compared only offsets, so no test saw it.
+Ignoring such an answer would skip records after an unclean election that extends the earlier epoch. The sink now asks whether the
+origin has any record between the last common one and the position, and rewinds only then.
+
+`origin_unverified` appeared at each takeover of an idle copy that had expired before its origin. The offset syncs had the last record's
+fingerprint, but the takeover discarded it once the log start had passed it.

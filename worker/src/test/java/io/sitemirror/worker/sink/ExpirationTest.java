@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,7 +23,7 @@ class ExpirationTest extends SinkScenario {
         fixture.advanceMillis(200);
         formerOwner.process().pause();
         for (int takeover = 0; takeover < takeoverCount; takeover++) {
-            fixture.cluster.getCoordinator().expireTransactionalIds();
+            fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ZERO);
             fixture.startOwner();
             fixture.advanceMillis(60_000);
         }
@@ -42,7 +43,7 @@ class ExpirationTest extends SinkScenario {
         origin.appendRecord(0, timestamp, 10);
         fixture.advanceMillis(1_000);
         formerOwner.process().pause();
-        fixture.cluster.getCoordinator().expireTransactionalIds();
+        fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ZERO);
         fixture.startOwner();
         origin.appendRecord(0, timestamp, 10);
         fixture.advanceMillis(2_000);
@@ -57,7 +58,7 @@ class ExpirationTest extends SinkScenario {
     void takeoverIsFastAgainAfterTheNewProducerIdHasWritten() {
         fixture.startOwner();
         copyRecords(1);
-        fixture.cluster.getCoordinator().expireTransactionalIds();
+        fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ZERO);
         fixture.startOwner();
         fixture.advanceMillis(11_000);
         copyRecords(1);
@@ -66,6 +67,22 @@ class ExpirationTest extends SinkScenario {
         fixture.startOwner();
 
         copyRecords(1);
+    }
+
+    @Test
+    void copiesWithoutDelayIfIdsExpireSoonerThanATakeoverWaits() {
+        fixture.simulation.scheduleRepeatedly(
+                Duration.ofMillis(100),
+                () -> fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ofSeconds(2)));
+        fixture.startOwner();
+        copyRecords(1);
+        fixture.startOwner();
+        for (int second = 0; second < 40; second++) {
+            fixture.appendToAllPartitions(1);
+            fixture.advanceMillis(1_000);
+        }
+
+        IntStream.range(0, 5).forEach(index -> copyRecords(1));
     }
 
     @Test

@@ -145,7 +145,7 @@ final class SinkSimulation {
         stepCount = 60;
         additionalFault = () -> {
             switch (random.nextInt(12)) {
-                case 0 -> fixture.cluster.getCoordinator().expireTransactionalIds();
+                case 0 -> fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ZERO);
                 case 1 ->
                     fixture.getLog(random.nextInt(PARTITION_COUNT))
                             .appendRecords(List.of(new LogRecord(0, 1, null, null, new Header[0])));

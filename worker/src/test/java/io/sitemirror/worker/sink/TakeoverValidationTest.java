@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.TransactionClient;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -16,9 +17,13 @@ import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicIdPartition;
@@ -171,6 +176,22 @@ class TakeoverValidationTest {
         fixture.advanceMillis(3_000);
 
         fixture.assertCopiesComplete();
+    }
+
+    @Test
+    void blocksACopyThatHasLostAdoptedRecords() {
+        RemoteTopic topic = fixture.catalog
+                .get()
+                .remoteTopics()
+                .get(SinkFixture.COPY)
+                .withAdoptedPrefixes(
+                        Map.of(0, new AdoptedPrefix(1, new OriginPosition(fixture.origin.getTopicId(), -1, 1))));
+        fixture.catalog.set(new TopicCatalog(true, Map.of(), Map.of(SinkFixture.COPY, topic), Map.of()));
+
+        copyAndCrash(2, false);
+
+        assertThat(log.getEndOffset()).isZero();
+        assertOnlyProblem(PartitionProblems.BLOCKED);
     }
 
     /** Lets a new owner copy {@code recordCount} one-record batches. */

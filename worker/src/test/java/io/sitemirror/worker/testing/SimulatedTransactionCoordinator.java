@@ -67,11 +67,14 @@ public final class SimulatedTransactionCoordinator {
         }
     }
 
-    /** Removes each idle transactional ID, as a short {@code transactional.id.expiration.ms} does. */
-    public void expireTransactionalIds() {
+    /** Removes the transactional IDs that have been idle for {@code expiration}. */
+    public void expireTransactionalIds(Duration expiration) {
+        long maxUpdateNanos = cluster.getSimulation().getNanoTime() - expiration.toNanos();
         transactions
                 .values()
-                .removeIf(transaction -> transaction.partitions.isEmpty() && transaction.pendingMarkerCount == 0);
+                .removeIf(transaction -> transaction.partitions.isEmpty()
+                        && transaction.pendingMarkerCount == 0
+                        && transaction.updateNanos <= maxUpdateNanos);
     }
 
     /** Sets the probability that a partition is leaderless just when its marker is due. */
@@ -132,6 +135,8 @@ public final class SimulatedTransactionCoordinator {
         private Set<TopicPartition> partitions = new LinkedHashSet<>();
         private Duration timeout;
         private long deadlineNanos;
+        private long updateNanos;
+        private boolean startedEmpty;
         private int pendingMarkerCount;
         private @Nullable Boolean lastResult;
 
@@ -148,6 +153,7 @@ public final class SimulatedTransactionCoordinator {
             bumpEpoch();
             timeout = transactionTimeout;
             lastResult = null;
+            updateNanos = cluster.getSimulation().getNanoTime();
             return producer;
         }
 
@@ -161,15 +167,18 @@ public final class SimulatedTransactionCoordinator {
                     startTimeout();
                 }
                 partitions.addAll(additions);
+                startedEmpty = additions.isEmpty();
             }
             return rejections;
         }
 
         boolean end(boolean commit) {
-            if (partitions.isEmpty() && !Objects.equals(lastResult, commit)) {
+            if (partitions.isEmpty() && !startedEmpty && !Objects.equals(lastResult, commit)) {
                 throw new InvalidTxnStateException("No transaction is open.");
             }
+            startedEmpty = false;
             lastResult = commit;
+            updateNanos = cluster.getSimulation().getNanoTime();
             pendingMarkerCount = partitions.size();
             partitions.forEach(partition -> sendMarker(partition, producer, commit));
             partitions = new LinkedHashSet<>();

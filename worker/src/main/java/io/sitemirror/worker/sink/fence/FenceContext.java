@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The I/O and the state that a worker's fences share. Everything calls back on one scheduler. */
 public final class FenceContext {
+    private static final Duration MAX_ID_RENEWAL_INTERVAL = Duration.ofMinutes(5);
+    private static final int RENEWALS_PER_EXPIRATION = 4;
+
     /** An older claim ID may be stalled or expired. */
     private static final Duration CLAIM_ID_REUSE_TIME = Duration.ofSeconds(2);
 
@@ -28,6 +31,7 @@ public final class FenceContext {
     private @Nullable MarkerWriter claimWriter;
     private Set<ProducerSession> claimSessions = Set.of();
     private long claimWriterNanos;
+    private long idRenewalIntervalNanos = MAX_ID_RENEWAL_INTERVAL.toNanos();
 
     public FenceContext(
             Scheduler scheduler,
@@ -41,6 +45,15 @@ public final class FenceContext {
         this.reader = reader;
         this.syncs = syncs;
         limiter = new TransactionLimiter(scheduler);
+    }
+
+    long getIdRenewalIntervalNanos() {
+        return idRenewalIntervalNanos;
+    }
+
+    /** Notes that the coordinator has expired a transactional ID within {@code idleNanos}. */
+    void recordExpiredId(long idleNanos) {
+        idRenewalIntervalNanos = Math.min(idRenewalIntervalNanos, idleNanos / RENEWALS_PER_EXPIRATION);
     }
 
     /** Returns a writer of claim markers that {@code partition} has not used. Partitions of all shards share it. */

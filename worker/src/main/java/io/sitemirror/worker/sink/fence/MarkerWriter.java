@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public final class MarkerWriter {
     private Cancellable permit = () -> {};
     private Cancellable writabilityRetry = () -> {};
     private long progressNanos;
+    private long renewalNanos = Long.MIN_VALUE;
     private boolean busy;
     private boolean prepared;
     private boolean closed;
@@ -157,11 +159,18 @@ public final class MarkerWriter {
     void renewTransactionalId() {
         if (!isWaiting()) {
             busy = true;
-            Consumer<KafkaException> onFailure = error -> finishAttempt();
+            Consumer<KafkaException> onFailure = error -> {
+                checkExpiration(error);
+                finishAttempt();
+            };
+            Runnable onCommit = () -> {
+                renewalNanos = context.scheduler.getNanoTime();
+                finishAttempt();
+            };
             context.transactions.addPartitions(
                     getIdentity(),
                     List.of(),
-                    unused -> context.transactions.endTransaction(getIdentity(), true, this::finishAttempt, onFailure),
+                    unused -> context.transactions.endTransaction(getIdentity(), true, onCommit, onFailure),
                     onFailure);
         }
     }
@@ -290,7 +299,14 @@ public final class MarkerWriter {
         });
     }
 
+    private void checkExpiration(KafkaException error) {
+        if (error instanceof InvalidPidMappingException) {
+            context.recordExpiredId(context.scheduler.getNanoTime() - Math.max(progressNanos, renewalNanos));
+        }
+    }
+
     private void onFailure(KafkaException error) {
+        checkExpiration(error);
         reportCoordinatorError(error);
         if (error instanceof RetriableException) {
             scheduleRetry();

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.sink.fence;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -21,7 +20,6 @@ import org.apache.kafka.common.TopicPartition;
  * records with. A successor's marker for that ID thus stays its last entry, with a current timestamp.
  */
 public final class ProducerSession {
-    private static final Duration ID_RENEWAL_INTERVAL = Duration.ofMinutes(5);
 
     private final Map<String, MarkerWriter> backfillWriters = new TreeMap<>();
     private final Set<MarkerWriter> claimWriters = new LinkedHashSet<>();
@@ -101,7 +99,7 @@ public final class ProducerSession {
 
     /** Keeps the IDs that write records from expiring, because a successor cannot fence an expired one. */
     public void renewTransactionalIdsIfDue(long nowNanos) {
-        if (nowNanos - idRenewalNanos >= ID_RENEWAL_INTERVAL.toNanos()) {
+        if (nowNanos - idRenewalNanos >= context.getIdRenewalIntervalNanos()) {
             idRenewalNanos = nowNanos;
             primaryWriter.renewTransactionalId();
             backfillWriters.values().stream()
