@@ -47,7 +47,7 @@ public final class BrokerTransactionClient implements TransactionClient {
 
     private final KafkaEventLoop eventLoop;
     private final CoordinatorClient coordinators;
-    private final int timeoutMs;
+    private final Map<Integer, ConnectionPool> pools = new HashMap<>(); private final int timeoutMs;
 
     public BrokerTransactionClient(KafkaEventLoop eventLoop) {
         this.eventLoop = eventLoop;
@@ -201,10 +201,11 @@ public final class BrokerTransactionClient implements TransactionClient {
         }
 
         void send() {
-            // Coordinator requests wait for replication, so transactional IDs share connections of their own.
-            int connectionIndex = ConnectionRange.TRANSACTION.selectIndex(transactionalId.hashCode());
+            // A request that waits for a failed replica blocks its connection until the failover.
+ConnectionPool pool = pools.computeIfAbsent(coordinators.getCoordinatorId(transactionalId), unused -> new ConnectionPool(ConnectionRange.TRANSACTION));
+int connectionIndex = pool.acquireConnection();
             coordinators.send(
-                    transactionalId, connectionIndex, request, timeoutMs, this::onResponse, onMissingResponse);
+                    transactionalId, connectionIndex, request, timeoutMs, pool.releaseBefore(connectionIndex, this::onResponse), pool.releaseBefore(connectionIndex, onMissingResponse));
         }
 
         private void onResponse(R response) {

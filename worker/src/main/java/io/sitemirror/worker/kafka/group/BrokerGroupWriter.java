@@ -1,5 +1,7 @@
 package io.sitemirror.worker.kafka.group;
 
+import io.sitemirror.worker.kafka.ConnectionPool;
+import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.CoordinatorClient;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
@@ -65,10 +67,13 @@ public final class BrokerGroupWriter implements GroupWriter {
 
     private static final int MAX_RETRY_COUNT = 100;
 
+/** Frees a connection that waits for a failed follower. The batch stays in the log, and is replicated later. */
+private static final int APPEND_TIMEOUT_MS = 300;
+
     private final KafkaEventLoop eventLoop;
     private final BrokerClient brokers;
     private final CoordinatorClient coordinators;
-    private final Map<Integer, ConnectionPool> pools = new HashMap<>();
+    private final Map<Integer, ConnectionPool> pools = new HashMap<>(); private final Map<Integer, ConnectionPool> statePools = new HashMap<>();
 
     private final CoordinatorReplicaCache replicaCache;
 
@@ -167,14 +172,14 @@ public final class BrokerGroupWriter implements GroupWriter {
             return;
         }
         ProduceRequestData data =
-                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(brokers.getRequestTimeoutMs());
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(APPEND_TIMEOUT_MS);
         data.topicData()
                 .add(new TopicProduceData()
                         .setName(partition.topic())
                         .setPartitionData(List.of(new PartitionProduceData()
                                 .setIndex(partition.partition())
                                 .setRecords(MemoryRecords.readableRecords(batch.encodeBytes())))));
-        ConnectionPool pool = getPool(leader.get().id());
+        ConnectionPool pool = getStatePool(leader.get().id());
         int connectionIndex = pool.acquireConnection();
         brokers.send(
                 leader.get().id(),
@@ -202,7 +207,7 @@ public final class BrokerGroupWriter implements GroupWriter {
             AbstractRequest.Builder<?> request,
             Consumer<R> onResponse,
             Consumer<KafkaException> onFailure) {
-        ConnectionPool pool = getPool(coordinators.getCoordinatorId(group));
+        ConnectionPool pool = getStatePool(coordinators.getCoordinatorId(group));
         int connectionIndex = pool.acquireConnection();
         coordinators.send(
                 group,
@@ -259,6 +264,7 @@ public final class BrokerGroupWriter implements GroupWriter {
     }
 
     private ConnectionPool getPool(int brokerId) {
-        return pools.computeIfAbsent(brokerId, unused -> new ConnectionPool());
-    }
+        return pools.computeIfAbsent(brokerId, unused -> new ConnectionPool(ConnectionRange.GROUP_WRITE)); }
+
+private ConnectionPool getStatePool(int brokerId) { return statePools.computeIfAbsent(brokerId, unused -> new ConnectionPool(ConnectionRange.PRODUCE)); }
 }

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.kafka.group;
+package io.sitemirror.worker.kafka;
 
 import io.sitemirror.worker.kafka.ConnectionRange;
 import java.util.Arrays;
@@ -8,14 +8,13 @@ import java.util.function.Consumer;
  * Selects among the connections to one broker, which handles the requests of a connection serially, including the wait
  * for replication. A connection is used only if all lower ones are busy, so their number follows the broker's latency.
  */
-final class ConnectionPool {
-    private static final int FIRST_CONNECTION_INDEX = ConnectionRange.GROUP_WRITE.getFirstIndex();
-    private static final int MAX_CONNECTION_COUNT = ConnectionRange.GROUP_WRITE.getCount();
+public final class ConnectionPool {
+private final int firstIndex; private final int[] requestCounts;
 
-    private final int[] requestCounts = new int[MAX_CONNECTION_COUNT];
+public ConnectionPool(ConnectionRange range) { firstIndex = range.getFirstIndex(); requestCounts = new int[range.getCount()]; }
 
     /** Returns the index of the first connection with the fewest requests, and counts one more. */
-    int acquireConnection() {
+    public int acquireConnection() {
         int selected = 0;
         for (int index = 1; index < requestCounts.length && requestCounts[selected] > 0; index++) {
             if (requestCounts[index] < requestCounts[selected]) {
@@ -23,17 +22,17 @@ final class ConnectionPool {
             }
         }
         requestCounts[selected]++;
-        return FIRST_CONNECTION_INDEX + selected;
+        return firstIndex + selected;
     }
 
-    boolean hasIdleConnection() {
+    public boolean hasIdleConnection() {
         return Arrays.stream(requestCounts).anyMatch(count -> count == 0);
     }
 
     /** Returns a callback that ends a request on {@code connectionIndex} and then calls {@code callback}. */
-    <T> Consumer<T> releaseBefore(int connectionIndex, Consumer<T> callback) {
+    public <T> Consumer<T> releaseBefore(int connectionIndex, Consumer<T> callback) {
         return result -> {
-            requestCounts[connectionIndex - FIRST_CONNECTION_INDEX]--;
+            requestCounts[connectionIndex - firstIndex]--;
             callback.accept(result);
         };
     }
