@@ -47,7 +47,8 @@ public final class BrokerTransactionClient implements TransactionClient {
 
     private final KafkaEventLoop eventLoop;
     private final CoordinatorClient coordinators;
-    private final Map<Integer, ConnectionPool> pools = new HashMap<>(); private final int timeoutMs;
+    private final Map<Integer, ConnectionPool> pools = new HashMap<>();
+    private final int timeoutMs;
 
     public BrokerTransactionClient(KafkaEventLoop eventLoop) {
         this.eventLoop = eventLoop;
@@ -202,10 +203,17 @@ public final class BrokerTransactionClient implements TransactionClient {
 
         void send() {
             // A request that waits for a failed replica blocks its connection until the failover.
-ConnectionPool pool = pools.computeIfAbsent(coordinators.getCoordinatorId(transactionalId), unused -> new ConnectionPool(ConnectionRange.TRANSACTION));
-int connectionIndex = pool.acquireConnection();
+            ConnectionPool pool = pools.computeIfAbsent(
+                    coordinators.getCoordinatorId(transactionalId),
+                    unused -> new ConnectionPool(ConnectionRange.TRANSACTION));
+            int connectionIndex = pool.acquireConnection();
             coordinators.send(
-                    transactionalId, connectionIndex, request, timeoutMs, pool.releaseBefore(connectionIndex, this::onResponse), pool.releaseBefore(connectionIndex, onMissingResponse));
+                    transactionalId,
+                    connectionIndex,
+                    request,
+                    timeoutMs,
+                    pool.releaseBefore(connectionIndex, this::onResponse),
+                    pool.releaseBefore(connectionIndex, onMissingResponse));
         }
 
         private void onResponse(R response) {

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.kafka;
 
-import io.sitemirror.worker.kafka.ConnectionRange;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -9,9 +8,13 @@ import java.util.function.Consumer;
  * for replication. A connection is used only if all lower ones are busy, so their number follows the broker's latency.
  */
 public final class ConnectionPool {
-private final int firstIndex; private final int[] requestCounts;
+    private final int firstIndex;
+    private final int[] requestCounts;
 
-public ConnectionPool(ConnectionRange range) { firstIndex = range.getFirstIndex(); requestCounts = new int[range.getCount()]; }
+    public ConnectionPool(ConnectionRange range) {
+        firstIndex = range.getFirstIndex();
+        requestCounts = new int[range.getCount()];
+    }
 
     /** Returns the index of the first connection with the fewest requests, and counts one more. */
     public int acquireConnection() {

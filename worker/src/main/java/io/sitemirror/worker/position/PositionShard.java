@@ -48,6 +48,8 @@ public final class PositionShard implements ShardReader.Listener {
     /** Covers the default session timeout of 45 s, after which the coordinator has removed dead members itself. */
     private static final long RESTART_WINDOW_MS = 60_000;
 
+    private static final long EPOCH_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
     private sealed interface Phase {}
 
     /** Waits for the stored state and for the former owner's claim. */
@@ -84,6 +86,7 @@ public final class PositionShard implements ShardReader.Listener {
     /** The offset that the reader must reach before the inbox merges. It is the maximum until the broker answers. */
     private @Nullable Long barrierOffset;
 
+    private long epochCheckIndex = Long.MIN_VALUE;
     private boolean prepared;
     private boolean restartDetected;
     private long continuityDeadlineNanos;
@@ -227,6 +230,7 @@ public final class PositionShard implements ShardReader.Listener {
         state.groupsToSeed.forEach(summary::checkGroupType);
         converter.convertCommits();
         boolean merged = !committer.hasTransaction() && mergeCheckpoints(reader);
+        checkLeaderEpoch(reader);
         boolean leaderChanged = reader.getReadPosition().leaderEpoch() != progress.getReadLeaderEpoch();
         store.storeChanges(leaderChanged, () -> advanceProgress(reader), committer::skipInterval);
         if (merged) {
@@ -275,6 +279,21 @@ public final class PositionShard implements ShardReader.Listener {
             if (barrierOffset != null && running.reader().getReadPosition().offset() >= barrierOffset) {
                 requestTick.run();
             }
+        }
+    }
+
+    /** Puts a record of a new leader epoch into an idle log, or a successor would take the election for a restart. */
+    private void checkLeaderEpoch(ShardReader reader) {
+        // All shards ask in the same tick, and so in one request per broker.
+        long checkIndex = Math.floorDiv(scheduler.getNanoTime(), EPOCH_CHECK_INTERVAL_NANOS);
+        if (checkIndex > epochCheckIndex && !claim.isRenewing()) {
+            epochCheckIndex = Long.MAX_VALUE;
+            session.findOffsetsEpochEnd(reader.getReadPosition().leaderEpoch() + 1, epochEnd -> {
+                epochCheckIndex = checkIndex;
+                if (epochEnd.offset() >= 0) {
+                    claim.renewClaim(requestTick);
+                }
+            });
         }
     }
 

@@ -113,6 +113,19 @@ class OwnerFencingTest extends CommitScenario {
     }
 
     @Test
+    void successorDoesNotTakeAnEarlierElectionInAnIdlePartitionForARestart() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(2);
+        east.coordinator.getLog(GroupRecord.TOPIC, GROUP).electLeader();
+        mesh.advanceSeconds(3);
+
+        restartWorkers(east);
+        commitAndWait(north, 110);
+
+        assertPositions(110, 100, 110);
+    }
+
+    @Test
     void restoresADeletedClaimWithoutAReload() {
         List<PositionShard> shards = getRunningShards(east);
         ShardId shard = getShard();

@@ -1,8 +1,8 @@
 package io.sitemirror.worker.kafka.group;
 
+import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.ConnectionPool;
 import io.sitemirror.worker.kafka.ConnectionRange;
-import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.CoordinatorClient;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.ProducerIdentity;
@@ -67,13 +67,14 @@ public final class BrokerGroupWriter implements GroupWriter {
 
     private static final int MAX_RETRY_COUNT = 100;
 
-/** Frees a connection that waits for a failed follower. The batch stays in the log, and is replicated later. */
-private static final int APPEND_TIMEOUT_MS = 300;
+    /** Frees a connection that waits for a failed follower. The batch stays in the log, and is replicated later. */
+    private static final int APPEND_TIMEOUT_MS = 300;
 
     private final KafkaEventLoop eventLoop;
     private final BrokerClient brokers;
     private final CoordinatorClient coordinators;
-    private final Map<Integer, ConnectionPool> pools = new HashMap<>(); private final Map<Integer, ConnectionPool> statePools = new HashMap<>();
+    private final Map<Integer, ConnectionPool> pools = new HashMap<>();
+    private final Map<Integer, ConnectionPool> statePools = new HashMap<>();
 
     private final CoordinatorReplicaCache replicaCache;
 
@@ -171,8 +172,7 @@ private static final int APPEND_TIMEOUT_MS = 300;
             eventLoop.execute(() -> onAppendFailure.accept(Errors.LEADER_NOT_AVAILABLE.exception()));
             return;
         }
-        ProduceRequestData data =
-                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(APPEND_TIMEOUT_MS);
+        ProduceRequestData data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(APPEND_TIMEOUT_MS);
         data.topicData()
                 .add(new TopicProduceData()
                         .setName(partition.topic())
@@ -264,7 +264,10 @@ private static final int APPEND_TIMEOUT_MS = 300;
     }
 
     private ConnectionPool getPool(int brokerId) {
-        return pools.computeIfAbsent(brokerId, unused -> new ConnectionPool(ConnectionRange.GROUP_WRITE)); }
+        return pools.computeIfAbsent(brokerId, unused -> new ConnectionPool(ConnectionRange.GROUP_WRITE));
+    }
 
-private ConnectionPool getStatePool(int brokerId) { return statePools.computeIfAbsent(brokerId, unused -> new ConnectionPool(ConnectionRange.PRODUCE)); }
+    private ConnectionPool getStatePool(int brokerId) {
+        return statePools.computeIfAbsent(brokerId, unused -> new ConnectionPool(ConnectionRange.PRODUCE));
+    }
 }

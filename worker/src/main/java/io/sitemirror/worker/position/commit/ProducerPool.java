@@ -33,6 +33,9 @@ public final class ProducerPool {
     /** Enough for an ID in each of the default 50 partitions of {@code __transaction_state}. IDs are reused. */
     private static final int ID_COUNT = 256;
 
+    /** One failed broker can stall several IDs in a row. */
+    private static final int STALL_COUNT_FOR_BACKOFF = 3;
+
     /** Keeps a coordinator that answers but does not complete transactions from being selected again at once. */
     private static final long EXCLUSION_NANOS = Duration.ofSeconds(15).toNanos();
 
@@ -57,6 +60,7 @@ public final class ProducerPool {
     private @Nullable ShardProducer current;
 
     private int idCount;
+    private int stallCount;
 
     public ProducerPool(ShardSession session, ShardClaim claim, TransactionScheduler scheduler) {
         this.session = session;
@@ -93,7 +97,7 @@ public final class ProducerPool {
         if (preferred != null && preferred.findIdentity() != null) {
             current = preferred;
         }
-        if (current == null || current.getIdIndex() >= idCount) {
+        if (current == null || claim.isRenewing() || current.getIdIndex() >= idCount) {
             return null;
         }
         current.applyTimeout();
@@ -111,12 +115,13 @@ public final class ProducerPool {
 
     /** Returns whether the coordinator has stalled on a step that began at {@code startNanos}. */
     boolean isStalled(long startNanos) {
-        return scheduler.isStalled(startNanos, stallTimeout.getDelay());
+        return scheduler.isCoordinatorStalled(startNanos, stallTimeout.getDelay());
     }
 
     void recordTransaction(long openNanos, boolean completed) {
         transactionTimeout.recordTransaction(openNanos);
         if (completed) {
+            stallCount = 0;
             stallTimeout.reset();
         }
     }
@@ -125,7 +130,10 @@ public final class ProducerPool {
     void replaceProducer(ShardProducer stalled) {
         stalled.renewEpoch();
         stalledIds.put(stalled.getIdIndex(), session.getNanoTime());
-        stallTimeout.nextDelay();
+        current = stalled.equals(current) ? null : current;
+        if (++stallCount >= STALL_COUNT_FOR_BACKOFF) {
+            stallTimeout.nextDelay();
+        }
         preferred = selectProducer();
         LOG.debug(
                 "The coordinator of {} has stalled; continuing with {}",
@@ -152,8 +160,10 @@ public final class ProducerPool {
 
     private ShardProducer selectProducer() {
         List<Integer> suspectedBrokers = stalledIds.keySet().stream()
-                .filter(this::isInitializing)
                 .flatMap(index -> getBrokers(index).stream())
+                .toList();
+        List<Integer> suspectedCoordinators = stalledIds.keySet().stream()
+                .flatMap(index -> getBrokers(index).stream().limit(1))
                 .toList();
         List<Integer> offsetsBrokers =
                 replicas.getOffsetsReplicas(session.getShard().index()).assigned();
@@ -161,6 +171,8 @@ public final class ProducerPool {
                 .boxed()
                 .min(Comparator.<Integer, Boolean>comparing(stalledIds::containsKey)
                         .thenComparing(index -> stalledIds.containsKey(index) && isInitializing(index))
+                        .thenComparing(
+                                index -> getBrokers(index).stream().limit(1).anyMatch(suspectedCoordinators::contains))
                         .thenComparingLong(index -> suspectedBrokers.stream()
                                 .filter(getBrokers(index)::contains)
                                 .count())
@@ -185,11 +197,6 @@ public final class ProducerPool {
                 idIndex, unused -> new ShardProducer(session, claim, scheduler, transactionTimeout, idIndex));
     }
 
-    /** No marker can be written then, which {@code position_shard_unavailable} reports with its cause. */
-    private boolean isPartitionUnwritable() {
-        return claim.getFailure() != null;
-    }
-
     private void updateProblem(ShardProducer producer) {
         Long startNanos = producer.findInitializationStartNanos();
         ProblemRegistry problems = session.getContext().problems();
@@ -198,7 +205,6 @@ public final class ProducerPool {
                 problems.clear(PROBLEM_KIND, producer.getTransactionalId());
             }
         } else if (session.getNanoTime() - startNanos >= PROBLEM_DELAY_NANOS
-                && !isPartitionUnwritable()
                 && producer.getFailure() instanceof ConcurrentTransactionsException
                 && reportedIds.add(producer.getTransactionalId())) {
             problems.report(

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Initializing -> Checking -> Ready
  * Checking -> Initializing   the epoch was used before, or the log has an open transaction of the producer ID
- * Ready -> Initializing      a request failed or stalled, and may still take effect in this epoch
+ * Ready -> Checking -> Initializing   a request failed or stalled, and may still take effect in this epoch
  * </pre>
  */
 final class ShardProducer {
@@ -29,7 +28,7 @@ final class ShardProducer {
     /** Waits for the transaction coordinator, which first ends the ID's last transaction. */
     private record Initializing(long startNanos) implements State {}
 
-    /** Waits for the producer states of the offsets partition. */
+    /** Waits for the offsets partition: for its producer states, or until it is writable. */
     private record Checking() implements State {}
 
     private record Ready(ProducerIdentity identity, Duration timeout) implements State {}
@@ -98,7 +97,9 @@ final class ShardProducer {
     /** Obtains a new epoch, which aborts an open transaction. Does nothing if that is in progress. */
     void renewEpoch() {
         if (state instanceof Ready) {
-            startInitialization();
+            // A marker that cannot be written delays its coordinator's other markers for the same broker.
+            state = new Checking();
+            claim.renewClaim(this::startInitialization);
         }
     }
 
@@ -130,17 +131,12 @@ final class ShardProducer {
                             session.getShard().getOffsetsPartition(),
                             states -> checkEpoch(new Ready(identity, requestedTimeout), states));
                 }),
-                session.guardCallback(error -> {
-                    if (error instanceof InvalidTxnTimeoutException) {
-                        timeout.recordRejection(requestedTimeout);
-                    }
-                    retryInitialization(startNanos, error);
-                }));
+                session.guardCallback(error -> retryInitialization(startNanos, error)));
     }
 
     private void checkEpoch(Ready ready, Map<Long, ProducerState> states) {
         ProducerState logged = states.get(ready.identity().producerId());
-        if (logged != null && logged.epoch() >= ready.identity().epoch()) {
+        if (ProducerState.isEpochUsed(states, ready.identity())) {
             startInitialization();
         } else if (logged != null && logged.transactionOpen()) {
             writeAbortMarker(ready.identity());

@@ -18,6 +18,8 @@ import java.util.Set;
 public final class TransactionScheduler {
     private static final int MAX_TRANSACTION_COUNT = 32;
     private static final Duration MIN_PERMIT_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration QUEUE_DELAY_PER_TRANSACTION = Duration.ofMillis(150);
+    private static final long ORDER_TOLERANCE_NANOS = Duration.ofMillis(50).toNanos();
     private static final int LATENCY_SAMPLE_COUNT = 31;
 
     /** The longest step, from EndTxn to its marker, has two replicated writes and a fetch. */
@@ -33,6 +35,7 @@ public final class TransactionScheduler {
     private final Deque<Long> latenciesNanos = new ArrayDeque<>();
     private final TransactionProgress progress;
     private final Scheduler clock;
+    private long lastEndStartNanos = Long.MIN_VALUE;
     private long tickNanos;
     private long resumeNanos;
 
@@ -87,6 +90,19 @@ public final class TransactionScheduler {
     boolean isStalled(long startNanos, Duration minTimeout) {
         long stalledNanos = Math.min(progress.getStalledNanos(startNanos), clock.getNanoTime() - resumeNanos);
         return stalledNanos >= minTimeout.toNanos() && stalledNanos >= LATENCY_FACTOR * getMedianLatencyNanos();
+    }
+
+    /** Records that a transaction has its marker, for which it sent EndTxn at {@code startNanos}. */
+    void recordMarker(long startNanos) {
+        lastEndStartNanos = Math.max(lastEndStartNanos, startNanos);
+        recordCompletion(startNanos);
+    }
+
+    /** As {@link #isStalled}, but allows for a queue of all running transactions until a later one has overtaken. */
+    boolean isCoordinatorStalled(long startNanos, Duration minTimeout) {
+        int queuedCount =
+                lastEndStartNanos > startNanos + ORDER_TOLERANCE_NANOS ? 0 : Math.max(0, startNanosByShard.size() - 1);
+        return isStalled(startNanos, minTimeout.plus(QUEUE_DELAY_PER_TRANSACTION.multipliedBy(queuedCount)));
     }
 
     private long getMedianLatencyNanos() {

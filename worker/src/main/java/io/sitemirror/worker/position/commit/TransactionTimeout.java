@@ -2,8 +2,6 @@ package io.sitemirror.worker.position.commit;
 
 import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 
 /**
  * The timeout of a shard's transactions. If all workers die, consumers cannot fetch the offsets of an open transaction
@@ -18,12 +16,11 @@ final class TransactionTimeout {
     private static final int SHORT_COUNT_FOR_RESET = 5;
 
     private final Backoff timeout = new Backoff(MIN_TIMEOUT, MAX_TIMEOUT);
-    private Duration brokerLimit = MAX_TIMEOUT;
 
     private int shortCount;
 
     Duration getValue() {
-        return Collections.min(List.of(timeout.getDelay(), brokerLimit));
+        return timeout.getDelay();
     }
 
     /** Records for how long a transaction was open, whatever its outcome. */
@@ -36,10 +33,5 @@ final class TransactionTimeout {
         if (shortCount == SHORT_COUNT_FOR_RESET) {
             timeout.reset();
         }
-    }
-
-    /** Records that {@code rejectedTimeout} exceeds the brokers' {@code transaction.max.timeout.ms}. */
-    void recordRejection(Duration rejectedTimeout) {
-        brokerLimit = Duration.ofMillis(Math.max(1, rejectedTimeout.toMillis() / 2));
     }
 }

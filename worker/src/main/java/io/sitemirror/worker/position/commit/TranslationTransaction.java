@@ -38,13 +38,15 @@ final class TranslationTransaction {
     /** A late unclamped value only costs repeats, so an unavailable partition must not delay the other groups. */
     private static final Duration MIN_CLAMPED_TIMEOUT = Duration.ofMillis(400);
 
+    private static final long PROBE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+
     private sealed interface Step {}
 
     /** Waits for AddOffsetsToTxn. */
     private record Beginning(long startNanos) implements Step {}
 
-    /** Waits for the TxnOffsetCommit responses. */
-    private record Sending(CommitPipeline pipeline) implements Step {}
+    /** Waits for the TxnOffsetCommit responses, and from {@code startNanos} for a probe if {@code probing}. */
+    private record Sending(CommitPipeline pipeline, long startNanos, boolean probing) implements Step {}
 
     /** Waits until the reader has seen the offsets, and thus every claim, commit and member that precedes them. */
     private record Reading(long startNanos, Deque<Write> unreadWrites) implements Step {}
@@ -124,7 +126,15 @@ final class TranslationTransaction {
 
     /** Abandons the transaction if its coordinator has stalled. Another ID would not speed up the other steps. */
     void checkCoordinator() {
-        if ((step instanceof Beginning beginning && context.producers().isStalled(beginning.startNanos()))
+        if (step instanceof Sending sending
+                && !sending.probing()
+                && context.reader().findOpenTranslation(identity.producerId()) == null
+                && session.getNanoTime() - sending.startNanos() > PROBE_DELAY_NANOS) {
+            probeCoordinator(sending.pipeline());
+        } else if ((step instanceof Sending sending
+                        && sending.probing()
+                        && context.producers().isStalled(sending.startNanos()))
+                || (step instanceof Beginning beginning && context.producers().isStalled(beginning.startNanos()))
                 || (step instanceof Ending ending && context.producers().isStalled(ending.startNanos()))) {
             context.producers().replaceProducer(producer);
             abandonTransaction(new TimeoutException("A transaction of " + identity.transactionalId() + " has stalled"));
@@ -173,12 +183,27 @@ final class TranslationTransaction {
         }
     }
 
+    /** The group coordinator appends the first commit only after the transaction coordinator has verified it. */
+    private void probeCoordinator(CommitPipeline pipeline) {
+        step = new Sending(pipeline, session.getNanoTime(), true);
+        session.getContext()
+                .transactions()
+                .findPreparedTransaction(
+                        identity.transactionalId(),
+                        result -> {
+                            if (step instanceof Sending) {
+                                step = new Sending(pipeline, session.getNanoTime(), false);
+                            }
+                        },
+                        failureThatCountsAsStall -> {});
+    }
+
     private void sendOffsets() {
         if (step instanceof Beginning beginning) {
             context.scheduler().recordCompletion(beginning.startNanos());
             CommitPipeline pipeline = new CommitPipeline(
                     session, identity, requests.createRequests(), this::applyResults, this::abandonTransaction);
-            step = new Sending(pipeline);
+            step = new Sending(pipeline, session.getNanoTime(), false);
             pipeline.startRequests();
         }
     }
@@ -250,7 +275,7 @@ final class TranslationTransaction {
         step = ending;
         if (ending.responseReceived() && ending.markerRead()) {
             step = new Finished();
-            context.scheduler().recordCompletion(ending.startNanos());
+            context.scheduler().recordMarker(ending.startNanos());
             context.producers().recordTransaction(openNanos, true);
         }
     }

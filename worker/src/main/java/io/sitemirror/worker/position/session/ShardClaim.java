@@ -4,8 +4,10 @@ import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The commit of the shard's control group, which names the owner and the producers whose commits are translations.
  * It is in the same log as the translations, so every reader sees them in the same order.
  *
- * <p>The commit metadata is {@code 1 OWNER_ID [PRODUCER_ID:ID_INDEX]...}.
+ * <p>The commit metadata is {@code 1 OWNER_ID REVISION [PRODUCER_ID:ID_INDEX]...}.
  */
 public final class ShardClaim {
     /** The ID index of a producer that only the stored state names. */
@@ -35,6 +37,7 @@ public final class ShardClaim {
     /** By producer ID, with the most recently used last. */
     private final Map<Long, Integer> idIndexes = new LinkedHashMap<>();
 
+    private final List<Runnable> waitingTasks = new ArrayList<>();
     private final Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofMillis(200));
     private final ShardSession session;
     private final String ownerPrefix;
@@ -46,6 +49,7 @@ public final class ShardClaim {
 
     private Set<Long> loggedProducerIds = Set.of();
     private @Nullable KafkaException failure;
+    private long revision;
     private boolean requestInFlight;
     private boolean acquired;
     private boolean superseded;
@@ -115,6 +119,17 @@ public final class ShardClaim {
         return loggedProducerIds;
     }
 
+    /** Writes the claim again, and runs {@code task} once it was read, which shows that the partition is writable. */
+    public void renewClaim(Runnable task) {
+        revision++;
+        waitingTasks.add(task);
+        publishClaim();
+    }
+
+    public boolean isRenewing() {
+        return !waitingTasks.isEmpty();
+    }
+
     /** Applies a record of the control group. */
     public void applyRecord(GroupRecord record) {
         if (record instanceof GroupRecord.SubscriptionChange) {
@@ -135,7 +150,7 @@ public final class ShardClaim {
 
     /** Writes the claim, unless the log has its current value. It is missing after an expiry or a deletion. */
     private void publishClaim() {
-        String metadata = ownerPrefix
+        String metadata = ownerPrefix + " " + revision
                 + idIndexes.entrySet().stream()
                         .skip(Math.max(0, idIndexes.size() - MAX_PUBLISHED_PRODUCER_COUNT))
                         .map(entry -> " " + entry.getKey() + ":" + entry.getValue())
@@ -143,17 +158,23 @@ public final class ShardClaim {
         if (metadata.equals(loggedMetadata)) {
             failure = null;
             backoff.reset();
+            waitingTasks.forEach(task -> session.scheduleTask(Duration.ZERO, task));
+            waitingTasks.clear();
         } else if (!requestInFlight && !metadata.equals(acknowledgedMetadata)) {
             requestInFlight = true;
             retry.cancel();
-            session.getContext()
-                    .writer()
-                    .commitMetadata(
-                            session.getControlGroup(),
-                            session.getShard().getOffsetsPartition(),
-                            metadata,
-                            session.guardTask(() -> finishRequest(metadata, null)),
-                            session.guardCallback(error -> finishRequest("", error)));
+            // The commit thread has enough connections for the claims that wait for a failed replica.
+            ShardContext context = session.getContext();
+            context.commitScheduler()
+                    .execute(() -> context.commitWriter()
+                            .commitMetadata(
+                                    session.getControlGroup(),
+                                    session.getShard().getOffsetsPartition(),
+                                    metadata,
+                                    () -> context.scheduler()
+                                            .execute(session.guardTask(() -> finishRequest(metadata, null))),
+                                    error -> context.scheduler()
+                                            .execute(session.guardTask(() -> finishRequest("", error)))));
         }
     }
 
