@@ -8,6 +8,11 @@ import io.sitemirror.worker.sink.fence.MarkerWriter;
 import io.sitemirror.worker.sink.fence.SinkShardId;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +81,35 @@ class FormerOwnerTest extends SinkScenario {
         fixture.advanceMillis(pauseMs);
 
         formerOwner.process().resume();
+
+        copyRecords(0);
+    }
+
+    @Test
+    void isFencedIfItsEpochLiesBetweenAClaimAndTheClaimingOwnersEpoch() {
+        Worker firstOwner = fixture.startOwner();
+        copyRecords(1);
+        firstOwner.process().kill();
+        List<Object[]> delayedRequests = new ArrayList<>();
+        fixture.interceptTransactions(
+                (method, arguments) -> !delayedRequests.isEmpty() || !delayedRequests.add(arguments));
+        Worker owner = fixture.startOwner();
+        fixture.advanceMillis(2_000);
+        owner.process().pause();
+        Worker formerOwner = fixture.startOwner();
+        Runnable deliverBatch = fixture.cluster.delayNextProduceRequest();
+        origin.appendRecord(0, OLD_TIMESTAMP, 10);
+        fixture.advanceMillis(1_000);
+        formerOwner.process().kill();
+
+        fixture.owners.set(0, owner.membership().getSelf());
+        owner.process().resume();
+        @SuppressWarnings("unchecked")
+        Consumer<KafkaException> onInitFailure =
+                (Consumer<KafkaException>) delayedRequests.get(0)[3];
+        onInitFailure.accept(new DisconnectException("The request timed out."));
+        fixture.advanceMillis(3_000);
+        deliverBatch.run();
 
         copyRecords(0);
     }

@@ -137,8 +137,10 @@ final class GapScan extends LogScan {
     }
 
     private boolean isUnfencedEntry(LogBatch batch) {
+        // An owner whose epoch lies between the claimed one and this session's may have used a backfill ID.
+        boolean ownMarker = batch.isMarker() && (batch.isWrittenBy(primary) || batch.isWrittenBy(writer.producer()));
         return writer.unfencedProducerIds().contains(batch.producerId())
-                || (writer.sequenceShared() && !batch.isMarker() && batch.producerId() == primary.producerId());
+                || (writer.sequenceShared() && !ownMarker && batch.producerId() == primary.producerId());
     }
 
     private boolean isPendingBatch(LogBatch batch) {
