@@ -71,7 +71,7 @@ final class MirroredTopic implements AutoCloseable {
     }
 
     Pattern getPattern() {
-        return Pattern.compile("((north|east|harbor)\\.)?" + name);
+        return Pattern.compile("^((north|east|harbor)\\.)?" + name + "$");
     }
 
     Admin getAdmin(String site) {

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "failover",
         description =
-                "Wait until groups can start at a site with zero repeats, and resolve their conflicts. Optional for unplanned moves.")
+                "Wait until groups can start at a site with no skip and no repeat, and resolve their conflicts. Optional for unplanned moves.")
 final class FailoverCommand implements Callable<Integer> {
     private static final int MAX_LISTED_GROUPS = 100;
 
@@ -65,8 +65,8 @@ final class FailoverCommand implements Callable<Integer> {
     private Output output;
 
     static String describeSubscriptionFix(LocalSite site) {
-        return "The subscription must be a pattern such as (("
-                + String.join("|", site.config().sites().keySet()) + ")\\.)?TOPIC.";
+        return "The subscription must be a pattern such as ^(("
+                + String.join("|", site.config().sites().keySet()) + ")\\.)?TOPIC$.";
     }
 
     @Override
@@ -82,12 +82,8 @@ final class FailoverCommand implements Callable<Integer> {
                             sourceSite,
                             Duration.ofSeconds(timeoutSeconds),
                             progress -> output.showProgress("Waiting: " + summarizeStates(progress.groups())));
-            Report report = new Report(
-                    !result.groups().isEmpty() && result.groups().stream().allMatch(FailoverCommand::isReady),
-                    dryRun,
-                    result.target(),
-                    result.unreachableSites(),
-                    result.groups());
+            Report report =
+                    new Report(result.isReady(), dryRun, result.target(), result.unreachableSites(), result.groups());
             output.printReport(report, () -> printReport(site, report));
             return ExitCode.fromResult(
                     report.ready() || (dryRun && !report.groups().isEmpty()));
@@ -95,8 +91,7 @@ final class FailoverCommand implements Callable<Integer> {
     }
 
     private static boolean isReady(FailoverReport.Group group) {
-        return group.state() == FailoverReport.State.READY
-                && group.missedTopics().isEmpty();
+        return group.state() == FailoverReport.State.READY;
     }
 
     private void printReport(LocalSite site, Report report) {
@@ -124,7 +119,9 @@ final class FailoverCommand implements Callable<Integer> {
                         "Checkpoint age",
                         "Positions",
                         "Clamped",
-                        "Missing records"),
+                        "Missing records",
+                        "Would skip",
+                        "Would repeat"),
                 listed,
                 group -> new Object[] {
                     group.group(),
@@ -134,7 +131,9 @@ final class FailoverCommand implements Callable<Integer> {
                     Output.formatDuration(group.checkpointAgeMs()),
                     group.positionCount(),
                     group.clampedPositionCount(),
-                    group.missingRecordCount()
+                    Output.formatCount(group.missingRecordCount()),
+                    Output.formatCount(group.skippedRecordCount()),
+                    Output.formatCount(group.repeatedRecordCount())
                 }));
         if (listed.size() < report.groups().size()) {
             output.printLine("... and " + (report.groups().size() - listed.size()) + " more; --json lists all.");

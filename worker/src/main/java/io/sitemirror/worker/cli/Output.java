@@ -19,6 +19,9 @@ import picocli.CommandLine.Spec;
 
 /** Prints a command's report as text or JSON. Control characters in names never reach the terminal. */
 final class Output {
+    /** A longer cell is printed whole, but does not widen its column. */
+    private static final int MAX_COLUMN_WIDTH = 80;
+
     @Option(names = "--json", description = "Print one JSON object.")
     private boolean json;
 
@@ -41,6 +44,10 @@ final class Output {
                 : milliseconds / 60_000 + " min";
     }
 
+    static String formatCount(@Nullable Long count) {
+        return count == null ? "unknown" : formatCount(count.longValue());
+    }
+
     static String formatCount(long count) {
         return String.format(Locale.ROOT, "%,d", count);
     }
@@ -49,7 +56,12 @@ final class Output {
     void printReport(Object report, Runnable printText) {
         showProgress("");
         if (json) {
-            command.commandLine().getOut().println(new String(Json.encode(report), UTF_8));
+            command.commandLine()
+                    .getOut()
+                    .println(ProblemRegistry.CONTROL_CHARACTER
+                            .matcher(new String(Json.encode(report), UTF_8))
+                            .replaceAll(match ->
+                                    "\\\\u%04x".formatted((int) match.group().charAt(0))));
         } else {
             printText.run();
         }
@@ -73,6 +85,7 @@ final class Output {
         int[] widths = IntStream.range(0, table.headings().size())
                 .map(column -> lines.stream()
                         .mapToInt(cells -> cells.get(column).length())
+                        .filter(length -> length <= MAX_COLUMN_WIDTH)
                         .max()
                         .orElse(0))
                 .toArray();

@@ -196,7 +196,10 @@ final class Worker {
                 problems)));
         register(new DigestService(site, config, shared.clients(), transport, membership, shared.catalog()))
                 .serve(operations);
-        http.serve(status, groupId -> PositionsCommand.createTable(positions.getPositions(groupId)));
+        http.serve(
+                status,
+                groupId -> PositionsCommand.createTable(positions.getPositions(groupId)),
+                groups -> positions.planFailover(groups, null).listReadinessFailures());
     }
 
     /** Hands the shards over and stops all components. */

@@ -2,20 +2,28 @@ package io.sitemirror.worker.http;
 
 import com.sun.net.httpserver.HttpServer;
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** The worker's HTTP server. */
 public final class HttpEndpoints implements AutoCloseable {
-    private static final int THREAD_COUNT = 4;
+    private static final int THREAD_COUNT = HttpRoutes.MAX_GROUP_QUERY_COUNT + 4;
 
     /** Looks up the positions of one group. */
     @FunctionalInterface
     public interface GroupLookup {
         Table findPositions(String groupId) throws IOException, InterruptedException;
+    }
+
+    /** Lists why the groups that match a pattern should not start at this site yet. */
+    @FunctionalInterface
+    public interface GroupReadiness {
+        List<String> listFailures(NamePattern groups) throws IOException, InterruptedException;
     }
 
     private final ExecutorService executor =
@@ -39,12 +47,15 @@ public final class HttpEndpoints implements AutoCloseable {
         }
     }
 
-    public void serve(StatusService status, GroupLookup groupLookup) {
+    public void serve(StatusService status, GroupLookup groupLookup, GroupReadiness groupReadiness) {
         server.setExecutor(executor);
         server.createContext(
                 "/",
                 new HttpRoutes(
-                        status, groupLookup, server.getAddress().getAddress().isLoopbackAddress()));
+                        status,
+                        groupLookup,
+                        groupReadiness,
+                        server.getAddress().getAddress().isLoopbackAddress()));
         server.start();
     }
 

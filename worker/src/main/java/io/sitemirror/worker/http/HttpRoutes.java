@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.http.HttpEndpoints.GroupLookup;
+import io.sitemirror.worker.http.HttpEndpoints.GroupReadiness;
 import io.sitemirror.worker.status.Json;
+import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.Readiness;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,10 +17,14 @@ import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 
 /** Answers HTTP requests. It accepts only GET and HEAD, and no path changes anything. */
 final class HttpRoutes implements HttpHandler {
+    /** A group query can wait for an unreachable site, and must leave threads for the other paths. */
+    static final int MAX_GROUP_QUERY_COUNT = 16;
+
     private static final Pattern LOOPBACK_HOST = Pattern.compile("(?i)(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 
     private record Response(int statusCode, String contentType, byte[] body) {
@@ -32,11 +39,14 @@ final class HttpRoutes implements HttpHandler {
 
     private final StatusService status;
     private final GroupLookup groupLookup;
+    private final GroupReadiness groupReadiness;
+    private final Semaphore groupQueries = new Semaphore(MAX_GROUP_QUERY_COUNT);
     private final boolean boundToLoopback;
 
-    HttpRoutes(StatusService status, GroupLookup groupLookup, boolean boundToLoopback) {
+    HttpRoutes(StatusService status, GroupLookup groupLookup, GroupReadiness groupReadiness, boolean boundToLoopback) {
         this.status = status;
         this.groupLookup = groupLookup;
+        this.groupReadiness = groupReadiness;
         this.boundToLoopback = boundToLoopback;
     }
 
@@ -87,6 +97,10 @@ final class HttpRoutes implements HttpHandler {
                         ? Response.ofText(200, "ok")
                         : Response.ofText(503, "The worker has not joined its site's worker group.");
             case "/ready" -> {
+                List<String> patterns = getParameters(uri, "group");
+                if (!patterns.isEmpty()) {
+                    yield checkGroupReadiness(patterns);
+                }
                 Readiness readiness = new Readiness(status.collectSiteStatus().join(), getParameters(uri, "ignore"));
                 yield readiness.getFailures().isEmpty()
                         ? Response.ofText(200, ("ready\n" + String.join("\n", readiness.getExclusions())).strip())
@@ -111,6 +125,32 @@ final class HttpRoutes implements HttpHandler {
             default ->
                 Response.ofText(404, "Unknown path. Available: / /health /ready /status /positions?group=ID /metrics");
         };
+    }
+
+    private Response checkGroupReadiness(List<String> patterns) throws IOException, InterruptedException {
+        if (patterns.size() > 1) {
+            return Response.ofText(400, "Expected at most one 'group' parameter; join patterns with '|'.");
+        }
+        NamePattern groups;
+        try {
+            groups = new NamePattern(patterns.get(0));
+        } catch (IllegalArgumentException e) {
+            return Response.ofText(
+                    400, ProblemRegistry.escapeControlCharacters("Invalid 'group' pattern: " + e.getMessage()));
+        }
+        if (!groupQueries.tryAcquire()) {
+            return Response.ofText(503, MAX_GROUP_QUERY_COUNT + " group queries are in progress; retry.");
+        }
+        try {
+            List<String> failures = groupReadiness.listFailures(groups).stream()
+                    .map(ProblemRegistry::escapeControlCharacters)
+                    .toList();
+            return failures.isEmpty()
+                    ? Response.ofText(200, "ready")
+                    : Response.ofText(503, String.join("\n", failures));
+        } finally {
+            groupQueries.release();
+        }
     }
 
     private static List<String> getParameters(URI uri, String name) {

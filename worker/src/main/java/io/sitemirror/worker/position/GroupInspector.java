@@ -12,12 +12,15 @@ import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.proto.GroupSummary;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /** Describes the groups of one running shard for the {@code positions} and {@code failover} commands. */
@@ -26,12 +29,17 @@ final class GroupInspector {
     private final MirrorScope scope;
     private final OffsetTranslator offsets;
     private final long nowNanos;
+    private final NavigableSet<String> streamsTopics;
 
     GroupInspector(PositionShard shard, OffsetTranslator offsets, long nowNanos) {
         this.shard = shard;
         this.offsets = offsets;
         this.nowNanos = nowNanos;
         scope = shard.state.getScope();
+        streamsTopics = scope.topics().values().stream()
+                .map(MirrorScope.Topic::originName)
+                .filter(name -> name.endsWith("-changelog") || name.endsWith("-repartition"))
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Describes {@code group} to the site {@code target}, which may move it there. */
@@ -58,15 +66,17 @@ final class GroupInspector {
                 continue;
             }
             // A classic consumer reveals only what its pattern matches here, which must be all copies of the topic.
-            boolean omitsCopy = !group.getSubscribedTopics().isEmpty()
-                    && sites.stream()
-                            .map(site -> new OriginPartition(site, origin.topic(), 0)
-                                    .toLocalPartition(scope.site())
-                                    .topic())
-                            .anyMatch(name -> scope.topics().containsKey(name) && !topics.contains(name));
+            List<String> localNames = sites.stream()
+                    .map(site -> new OriginPartition(site, origin.topic(), 0)
+                            .toLocalPartition(scope.site())
+                            .topic())
+                    .filter(scope.topics()::containsKey)
+                    .toList();
+            Set<String> lastSubscription = group.getTopicsToSeed();
+            boolean omitsCopy = lastSubscription.contains(topic) && !lastSubscription.containsAll(localNames);
             if (omitsCopy || !patterns.isEmpty()) {
                 summary.addMissedTopics(targetName);
-            } else {
+            } else if (localNames.size() == 1 || !lastSubscription.containsAll(localNames)) {
                 summary.addUnverifiedTopics(targetName);
             }
         }
@@ -85,6 +95,7 @@ final class GroupInspector {
         Set<String> sources = new TreeSet<>();
         Set<String> conflictSites = new TreeSet<>();
         Set<String> missingTopics = new TreeSet<>();
+        List<GroupSummary.Position> raisedPositions = new ArrayList<>();
         for (PositionState position : group.positions.values()) {
             GroupSummary.Position described = describePosition(position);
             summary.putPositionCounts(
@@ -98,12 +109,16 @@ final class GroupInspector {
             if (isTranslationWithheld(position)) {
                 summary.setWithheldPositionCount(summary.getWithheldPositionCount() + 1);
             }
+            if (described.getState().equals(TranslationState.RAISED.name())) {
+                raisedPositions.add(described);
+            }
             if (listPositions) {
                 summary.addPositions(described);
             }
         }
         sources.removeAll(Set.of("", scope.site()));
-        return summary.addAllSources(sources)
+        return summary.setDeletedRecordCount(countDeletedRecords(raisedPositions))
+                .addAllSources(sources)
                 .addAllConflictSites(conflictSites)
                 .addAllMissingTopics(missingTopics)
                 .build();
@@ -128,6 +143,7 @@ final class GroupInspector {
                 .setSite(scope.site())
                 .setGroup(group.name)
                 .setShareGroup(group.isShareGroup())
+                .setStatefulStreams(hasStreamsTopic(group))
                 .setActive(group.positions.values().stream().anyMatch(shard.activity::isActive))
                 .setUnchangedMs(unexported ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - group.exportNanos));
     }
@@ -150,6 +166,28 @@ final class GroupInspector {
                 .addAllConflictSites(position.conflictSites)
                 .setMissingRecordCount(copyEnd == null ? 0 : Math.max(0, originOffset - copyEnd.offset()))
                 .build();
+    }
+
+    private boolean hasStreamsTopic(GroupState group) {
+        String prefix = group.name + "-";
+        String topic = streamsTopics.ceiling(prefix);
+        return topic != null && topic.startsWith(prefix);
+    }
+
+    /** Returns 0 if the count of any position is unknown. */
+    private long countDeletedRecords(List<GroupSummary.Position> raisedPositions) {
+        long recordCount = 0;
+        for (GroupSummary.Position position : raisedPositions) {
+            OriginPosition logStart = offsets.toOrigin(
+                    new TopicPartition(position.getTopic(), position.getPartition()),
+                    position.getCommittedOffset(),
+                    OriginPosition.UNKNOWN_EPOCH);
+            if (logStart == null || logStart.offset() <= position.getOriginOffset()) {
+                return 0;
+            }
+            recordCount += logStart.offset() - position.getOriginOffset();
+        }
+        return recordCount;
     }
 
     private static List<Pattern> getPatterns(GroupState group) {

@@ -4,11 +4,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A worker's current problems: the single route to logs, status and metrics. Thread-safe. */
 public final class ProblemRegistry {
+    /** C0 and C1 controls, line and paragraph separators, and bidirectional formatting characters. */
+    public static final Pattern CONTROL_CHARACTER =
+            Pattern.compile("[\\p{Cc}\\x{61C}\\x{200E}\\x{200F}\\x{2028}-\\x{202E}\\x{2066}-\\x{2069}]");
+
     private static final Logger LOG = LoggerFactory.getLogger(ProblemRegistry.class);
     private static final int MAX_PROBLEMS_PER_KIND = 50_000;
 
@@ -21,7 +26,7 @@ public final class ProblemRegistry {
 
     /** Keeps a topic or group name from adding lines to a log or escape sequences to a terminal. */
     public static String escapeControlCharacters(String text) {
-        return text.replaceAll("\\p{Cc}", "?");
+        return CONTROL_CHARACTER.matcher(text).replaceAll("?");
     }
 
     /** Adds or replaces the problem of this kind and subject. A change is logged while the kind has few problems. */

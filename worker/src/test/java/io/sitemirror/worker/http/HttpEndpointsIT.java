@@ -68,7 +68,10 @@ class HttpEndpointsIT {
                 membership,
                 new WorkerReporter(() -> SAMPLE, problems));
         endpoints = HttpEndpoints.bind(new HostPort("127.0.0.1", 0));
-        endpoints.serve(status, groupId -> new Table(List.of("Group"), List.of(List.of(groupId))));
+        endpoints.serve(
+                status,
+                groupId -> new Table(List.of("Group"), List.of(List.of(groupId))),
+                groups -> groups.matches("billing") ? List.of() : List.of("No group matches."));
         problems.countLostOffsets("offsets_deleted", 1);
         problems.report("partition_blocked", "<img src=x>-0", "Too large.", "Raise the limit.");
     }
@@ -95,6 +98,14 @@ class HttpEndpointsIT {
         assertThat(sendRequest("GET /ready?ignore=east", "localhost"))
                 .startsWith("HTTP/1.1 200")
                 .contains("ready\n1 of 3000 partitions from north are stalled");
+    }
+
+    @Test
+    void reportsTheReadinessOfGroupsWhileTheSiteIsNotReady() throws IOException {
+        assertThat(sendRequest("GET /ready", "localhost")).startsWith("HTTP/1.1 503");
+        assertThat(sendRequest("GET /ready?group=bill.*", "localhost")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /ready?group=audit", "localhost")).startsWith("HTTP/1.1 503");
+        assertThat(sendRequest("GET /ready?group=(", "localhost")).startsWith("HTTP/1.1 400");
     }
 
     @Test

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.position.query.FailoverAssessment;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
+import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +36,9 @@ class FailoverScenarioTest {
     void commitBeyondTheCopy() {
         north.setEndOffset("north", 500);
         east.setEndOffset("north", 80);
-        north.joinGroup(GROUP, List.of("north"));
+        north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+        north.commitPosition(GROUP, "east", 0);
+        north.commitPosition(GROUP, "harbor", 0);
         north.commitPosition(GROUP, "north", 100);
         mesh.advanceSeconds(5);
     }
@@ -58,12 +66,17 @@ class FailoverScenarioTest {
         north.leaveGroup(GROUP);
         mesh.advanceSeconds(2);
         assertThat(assessGroup(null).state()).isEqualTo(State.COPY_BEHIND);
+        assertThat(assessGroup(null).missingRecordCount()).isEqualTo(20);
+        assertThat(assessGroup(null).repeatedRecordCount()).isEqualTo(20);
         mesh.isolateSite(north);
         mesh.advanceSeconds(20);
 
         FailoverReport.Group group = assessGroup(null);
         assertThat(group.state()).isEqualTo(State.SOURCE_UNREACHABLE);
-        assertThat(group.missingRecordCount()).isEqualTo(20);
+        assertThat(group.missingRecordCount()).isNull();
+        assertThat(group.repeatedRecordCount()).isNull();
+        assertThat(new FailoverReport("east", List.of("north"), List.of(group)).listReadinessFailures())
+                .isEmpty();
         assertThat(group.checkpointAgeMs()).isBetween(20_000L, 22_000L);
     }
 
@@ -103,6 +116,8 @@ class FailoverScenarioTest {
 
     @Test
     void namesSubscriptionsThatWouldMissTheRemoteTopic() {
+        north.joinGroup(GROUP, List.of("north"));
+        mesh.advanceSeconds(1);
         assertThat(assessGroup(null).missedTopics()).containsExactly("north.orders");
         north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
         mesh.advanceSeconds(1);
@@ -111,9 +126,86 @@ class FailoverScenarioTest {
     }
 
     @Test
+    void refusesAStoppedConsumerOfThePlainTopic() {
+        north.joinGroup(GROUP, List.of("north"));
+        mesh.advanceSeconds(1);
+
+        FailoverReport.Group group = stopAndAssessGroup();
+        assertThat(group.state()).isEqualTo(State.WOULD_SKIP);
+        assertThat(group.missedTopics()).contains("north.orders");
+        assertThat(group.skippedRecordCount()).isNull();
+    }
+
+    @Test
+    void acceptsAStoppedConsumerOfAllCopiesWithoutAReminder() {
+        FailoverReport.Group group = stopAndAssessGroup();
+        assertThat(group.state()).isEqualTo(State.READY);
+        assertThat(group.unverifiedTopics()).isEmpty();
+        assertThat(group.skippedRecordCount()).isZero();
+        assertThat(group.repeatedRecordCount()).isZero();
+    }
+
+    @Test
+    void countsTheRecordsThatARaisedPositionSkips() {
+        east.setEndOffset("north", 500);
+        east.startOffset = 300;
+        north.commitPosition(GROUP, "north", 120);
+
+        FailoverReport.Group group = stopAndAssessGroup();
+        assertThat(group.state()).isEqualTo(State.WOULD_SKIP);
+        assertThat(group.skippedRecordCount()).isEqualTo(180);
+        assertThat(new FailoverReport("east", List.of(), List.of(group)).listReadinessFailures())
+                .hasSize(1);
+    }
+
+    @Test
+    void reportsUnknownRepeatsForAPartitionWithoutACommit() {
+        mesh.sites.forEach(site -> site.setPartitionCount(2));
+        mesh.advanceSeconds(3);
+
+        FailoverReport.Group group = stopAndAssessGroup();
+        assertThat(group.state()).isEqualTo(State.SEEDED);
+        assertThat(group.repeatedRecordCount()).isNull();
+    }
+
+    @Test
+    void refusesAStreamsApplicationWithAChangelog() {
+        TopicCatalog catalog = north.catalog.get();
+        Map<String, OriginTopic> topics = new HashMap<>(catalog.exportedTopics());
+        String changelog = GROUP + "-counts-changelog";
+        topics.put(changelog, new OriginTopic("north", changelog, new Uuid(2, 2), 1, Map.of()));
+        north.catalog.set(new TopicCatalog(true, topics, catalog.remoteTopics(), Map.of()));
+
+        assertThat(stopAndAssessGroup().state()).isEqualTo(State.STATEFUL_STREAMS);
+    }
+
+    @Test
+    void refusesADivergedPosition() {
+        PositionsResponse response = PositionsResponse.newBuilder()
+                .addAllSites(SITES)
+                .addAllCompleteSites(SITES)
+                .addGroups(GroupSummary.newBuilder()
+                        .setSite("east")
+                        .setGroup(GROUP)
+                        .putPositionCounts("DIVERGED", 1))
+                .build();
+
+        FailoverReport report = new FailoverAssessment(response, "east", null, 0, Long.MAX_VALUE, SITES).createReport();
+        assertThat(report.isReady()).isFalse();
+        assertThat(report.groups().get(0).skippedRecordCount()).isNull();
+    }
+
+    @Test
     void ignoresActivityAtSitesOtherThanTheNamedSource() {
         assertThat(assessGroup("harbor").activeSites()).isEmpty();
         assertThat(assessGroup("north").activeSites()).containsExactly("north");
+    }
+
+    private FailoverReport.Group stopAndAssessGroup() {
+        east.setEndOffset("north", 500);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+        return assessGroup(null);
     }
 
     private FailoverReport.Group assessGroup(@Nullable String source) {

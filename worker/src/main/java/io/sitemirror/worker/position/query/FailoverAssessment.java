@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.query;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,9 +59,11 @@ public record FailoverAssessment(
         Long ageMs = sources.stream().allMatch(local::containsAgeMs)
                 ? sources.stream().map(local::getAgeMsOrThrow).reduce(0L, Math::max)
                 : null;
+        FailoverReport.State state = findState(local, remotes, sources);
+        Long missingRecordCount = sources.stream().allMatch(this::isReachable) ? countMissingRecords(local) : null;
         return new FailoverReport.Group(
                 group,
-                findState(local, remotes, sources),
+                state,
                 sources,
                 summaries.stream()
                         .filter(GroupSummary::getActive)
@@ -72,7 +75,9 @@ public record FailoverAssessment(
                         .mapToInt(Integer::intValue)
                         .sum(),
                 countPositions(local, TranslationState.CLAMPED),
-                local.getMissingRecordCount(),
+                missingRecordCount,
+                countSkippedRecords(state, local, remotes),
+                repeatsOnlyMissingRecords(state, local, remotes) ? missingRecordCount : null,
                 List.copyOf(local.getMissingTopicsList()),
                 mergeTopics(remotes, GroupSummary::getMissedTopicsList),
                 mergeTopics(remotes, GroupSummary::getUnverifiedTopicsList),
@@ -101,7 +106,62 @@ public record FailoverAssessment(
         if (local.getWithheldPositionCount() > 0) {
             return FailoverReport.State.ACTIVE_AT_TARGET;
         }
-        return reachable ? FailoverReport.State.READY : FailoverReport.State.SOURCE_UNREACHABLE;
+        if (local.getStatefulStreams() || remotes.stream().anyMatch(GroupSummary::getStatefulStreams)) {
+            return FailoverReport.State.STATEFUL_STREAMS;
+        }
+        if (hasPositions(local, TranslationState.RAISED) || missesTopics(remotes)) {
+            return FailoverReport.State.WOULD_SKIP;
+        }
+        if (!reachable) {
+            return FailoverReport.State.SOURCE_UNREACHABLE;
+        }
+        if (hasPositions(local, TranslationState.DIVERGED)) {
+            return FailoverReport.State.DIVERGED;
+        }
+        return hasPositions(local, TranslationState.SEEDED) ? FailoverReport.State.SEEDED : FailoverReport.State.READY;
+    }
+
+    private static @Nullable Long countMissingRecords(GroupSummary local) {
+        boolean unknown = local.getMissingTopicsCount() > 0
+                || hasPositions(local, TranslationState.PENDING)
+                || (hasPositions(local, TranslationState.CLAMPED) && local.getMissingRecordCount() == 0);
+        return unknown ? null : local.getMissingRecordCount();
+    }
+
+    private static @Nullable Long countSkippedRecords(
+            FailoverReport.State state, GroupSummary local, List<GroupSummary> remotes) {
+        boolean unknown = state == FailoverReport.State.SHARE_GROUP
+                || state == FailoverReport.State.CONFLICT
+                || state == FailoverReport.State.STATEFUL_STREAMS
+                || missesTopics(remotes)
+                || local.getPositionCountsCount() == 0
+                || local.getWithheldPositionCount() > 0
+                || hasPositions(
+                        local,
+                        TranslationState.DIVERGED,
+                        TranslationState.PENDING,
+                        TranslationState.REJECTED,
+                        TranslationState.NO_PARTITION)
+                || (hasPositions(local, TranslationState.RAISED) && local.getDeletedRecordCount() == 0);
+        return unknown ? null : local.getDeletedRecordCount();
+    }
+
+    private boolean repeatsOnlyMissingRecords(
+            FailoverReport.State state, GroupSummary local, List<GroupSummary> remotes) {
+        return (state == FailoverReport.State.READY
+                        || state == FailoverReport.State.COPY_BEHIND
+                        || state == FailoverReport.State.WOULD_SKIP)
+                && local.getWithheldPositionCount() == 0
+                && !hasPositions(local, TranslationState.SEEDED, TranslationState.DIVERGED, TranslationState.REJECTED)
+                && remotes.stream().allMatch(remote -> isTranslated(remote, local));
+    }
+
+    private static boolean missesTopics(List<GroupSummary> remotes) {
+        return remotes.stream().anyMatch(remote -> remote.getMissedTopicsCount() > 0);
+    }
+
+    private static boolean hasPositions(GroupSummary summary, TranslationState... states) {
+        return Arrays.stream(states).anyMatch(state -> countPositions(summary, state) > 0);
     }
 
     /** Returns whether the target is current as of a time after both the command's start and the last change. */

@@ -23,9 +23,17 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
         CHECKPOINT_PENDING,
         /** Members at the target, which may be dead, or recent commits keep some positions from being translated. */
         ACTIVE_AT_TARGET,
+        /** The group is a Kafka Streams application whose state stores would not follow its positions. */
+        STATEFUL_STREAMS,
+        /** The target has deleted records that the group has not processed, or the subscription would miss a topic. */
+        WOULD_SKIP,
         /** The group can start at the target, and repeats what it processed after the last checkpoint. */
         SOURCE_UNREACHABLE,
-        /** The group can start at the target with zero repeats. */
+        /** The sites hold different histories of a partition, so the move may skip or repeat records. */
+        DIVERGED,
+        /** A partition without a commit starts at its seed, which may precede the group's start at the source. */
+        SEEDED,
+        /** The group can start at the target with no skip and no repeat. */
         READY;
 
         /** Returns whether {@code failover} waits for this state to end. */
@@ -44,7 +52,9 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
      * @param sources the other sites whose checkpoints are current
      * @param activeSites all sites at which the group has members or recent commits
      * @param checkpointAgeMs the highest age among the sources, or null if unknown
-     * @param missingRecordCount origin offsets between the copies' ends and the checkpoints
+     * @param missingRecordCount origin offsets between the copies' ends and the checkpoints, or null if unknown
+     * @param skippedRecordCount origin offsets that a move now would skip, or null if unknown
+     * @param repeatedRecordCount origin offsets that a move now would repeat, or null if unknown
      * @param missingTopics topics with checkpoints for partitions that the target does not have
      * @param missedTopics topics that the group reads at a source, and that its subscription would not match here
      * @param unverifiedTopics topics that have another name here, where brokers do not know the group's pattern
@@ -57,11 +67,30 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
             @Nullable Long checkpointAgeMs,
             int positionCount,
             int clampedPositionCount,
-            long missingRecordCount,
+            @Nullable Long missingRecordCount,
+            @Nullable Long skippedRecordCount,
+            @Nullable Long repeatedRecordCount,
             List<String> missingTopics,
             List<String> missedTopics,
             List<String> unverifiedTopics,
             List<String> conflictSites) {}
+
+    /** Returns whether there are groups, and all can start at the target with no skip and no repeat. */
+    public boolean isReady() {
+        return !groups.isEmpty() && groups.stream().allMatch(group -> group.state() == State.READY);
+    }
+
+    /** Returns why the groups should not start yet. An unreachable source is no reason: waiting gains nothing. */
+    public List<String> listReadinessFailures() {
+        return groups.isEmpty()
+                ? List.of("No mirrored group matches the pattern.")
+                : groups.stream()
+                        .filter(group -> group.state() != State.READY
+                                && group.state() != State.SEEDED
+                                && (group.state() != State.SOURCE_UNREACHABLE || group.skippedRecordCount() == null))
+                        .map(group -> "Group " + group.group() + " is in state " + group.state() + ".")
+                        .toList();
+    }
 
     /** Returns whether waiting could improve the state of any group. */
     public boolean hasPendingGroups() {

@@ -1,0 +1,13 @@
+# What exit 0 of `failover` means
+
+At a0effeb a group was `ready` whenever nothing remained to wait for. Raised, diverged and seeded positions do not improve
+with time, so they counted as ready; one raised group skipped 46,519 records after exit 0.
+
+The verdict now has final states besides `ready`, and two counts that are null unless they are known.
+
+| Question | Chosen | Rejected, by reasoning and without measurements |
+|---|---|---|
+| Where the verdict is computed | In the command, from position counts that a0effeb's workers also send | In the worker: a site that is being upgraded would give both verdicts |
+| Repeats of a seed | Unknown | Log end minus log start needs a lookup per partition. It would let an empty partition pass, which now gives exit 1. |
+| Subscription of a stopped group | The last one that the position owner saw | Inferring it from commits would refuse every `assign()` consumer of one origin. The cost: after a takeover, only the reminder may remain. |
+| Recognizing Kafka Streams | A changelog or repartition topic whose name starts with the group ID | The assignor's name is gone once the group is empty. The cost: group `a` is refused if application `a-b` has state. |
