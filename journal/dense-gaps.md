@@ -71,3 +71,12 @@ Kafka's cleaner also removes the marker of an empty transaction, after `delete.r
 | **Use the gap's start** | Never skips. It repeats only superseded records, and only until the other site's cleaner removes them. |
 
 A running consumer is rarely affected: it commits directly after a record that it has just read, and the commit is converted within a second.
+
+## An archive of ranges
+
+A rewind is affected: with a gap after each record and offsets 20 to 2,949 compacted, a0effeb converted offset 522 to 239 instead of 1,243, and called
+that exact. The third option above became affordable with a bound and without decoded ranges in memory. Compacted copies keep their ranges in
+a ring of encoded blocks, which is read only if the header search ends before a gap. Beyond the ring, the gap's start is used and marked inexact.
+
+A larger map would have been rewritten every 10 s; a full block is written once. A new owner does not archive the empty intervals of its
+recovered map, because a replay of headers cannot tell compacted records from markers.
