@@ -45,3 +45,8 @@ the epoch while the worker's metadata is stale too. An offset counts only if a l
 The first idea was to send the intervals that the committing site lacks. A copy that lagged behind a truncation does not know that
 there was one, so it has nothing to send. It sends where each of its segments ends, and the target compares its own segments with that.
 Holding commits of the origin too would stop every group's positions for a retention period after each unclean election.
+
+The scenario tests passed, but a second, independently lagging copy in the simulation failed 57 of 3,000 seeds. Some were a real skip: a copy
+that starts a new incarnation above offset 0 also lacks the records before that. Some stopped in a lost tail that the other site had read, because
+a later loss covered the same offsets. Both are fixed. The remainder cannot be decided from a map, and the oracle exempts them: a point of
+divergence that a crash kept out of the syncs, and a position in a lost epoch of which the target has no record.

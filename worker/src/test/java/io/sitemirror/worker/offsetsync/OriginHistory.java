@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -27,6 +28,20 @@ final class OriginHistory {
 
     static OriginHeader getCoordinates(SimulatedLog origin, LogBatch batch) {
         return new OriginHeader(origin.getTopicId(), batch.leaderEpoch(), batch.baseOffset());
+    }
+
+    static OriginPosition getLogStart(SimulatedLog origin) {
+        return new OriginPosition(origin.getTopicId(), OriginPosition.UNKNOWN_EPOCH, origin.getStartOffset());
+    }
+
+    /** Returns where a copy that ends at {@code position} starts a segment, or null if the origin continues it. */
+    static OriginPosition findRestartPosition(SimulatedLog origin, OriginPosition position) {
+        if (position == null || !position.topicId().equals(origin.getTopicId())) {
+            return getLogStart(origin);
+        }
+        LogPosition epochEnd = position.leaderEpoch() < 0 ? null : origin.findEpochEnd(position.leaderEpoch());
+        return epochEnd != null && epochEnd.offset() < position.offset()
+                ? new OriginPosition(origin.getTopicId(), epochEnd.leaderEpoch(), epochEnd.offset()) : null;
     }
 
     /** Appends a record, or a marker, which stands for every kind of entry that is not copied. */

@@ -35,16 +35,19 @@ public final class GapSearch {
             return translation;
         }
         GapSearch gapSearch = new GapSearch(search);
-        List<OriginPosition> readEnds = new ArrayList<>(List.of(position));
+        List<OriginPosition> readEnds = new ArrayList<>();
         for (OriginGap gap : gaps) {
-            readEnds.add(gap.start());
             if (gap.start().topicId().equals(gap.end().topicId())) {
-                gapSearch.searchGap(gap);
-            }
+gapSearch.searchGap(gap, readEnds);
+} else if (gap.end().offset() > 0) {
+gapSearch.searchGap(new OriginGap(getTopicStart(gap.end().topicId()), gap.end()), readEnds);
+}
+readEnds.add(gap.start());
         }
-        int positionIndex = search.findSegmentIndex(position);
+        readEnds.add(position);
+int positionIndex = search.findSegmentIndex(position);
         for (int index = 0; index < (positionIndex < 0 ? gapSearch.segments.size() : positionIndex); index++) {
-            gapSearch.searchPassedSegment(index, readEnds);
+            gapSearch.firstOffset = Math.min(gapSearch.firstOffset, gapSearch.findUnreachedRecord(index, readEnds));
         }
         if (gapSearch.pending) {
             return null;
@@ -55,7 +58,7 @@ public final class GapSearch {
     }
 
     /** Finds a record that retention removed, or one of a lost tail, of which this copy may not have learned yet. */
-    private void searchGap(OriginGap gap) {
+    private void searchGap(OriginGap gap, List<OriginPosition> earlierReadEnds) {
         OriginPosition end = gap.isRetentionLoss()
                 ? new OriginPosition(
                         gap.end().topicId(),
@@ -65,7 +68,7 @@ public final class GapSearch {
         int firstIndex = search.findSegmentIndex(gap.start());
         for (int index = firstIndex; index >= 0 && index < segments.size(); index++) {
             if (segments.get(index).start().topicId().equals(end.topicId())) {
-                long offset = findUnreadRecord(gap.start(), index);
+                long offset = Math.max(findUnreadRecord(gap.start(), index), findUnreachedRecord(index, earlierReadEnds));
                 if (offset < findUnreadRecord(end, index)) {
                     firstOffset = Math.min(firstOffset, offset);
                 }
@@ -73,27 +76,38 @@ public final class GapSearch {
         }
     }
 
-    /** Finds a record of a segment before the position's that no part of the committing site's copy reached. */
-    private void searchPassedSegment(int index, List<OriginPosition> readEnds) {
+    /** Returns the offset of a segment's first record beyond all {@code readEnds}, or {@link #NO_RECORD}. */
+private long findUnreachedRecord(int index, List<OriginPosition> readEnds) {
         Uuid topicId = segments.get(index).start().topicId();
-        long offset = findUnreadRecord(new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0), index);
+        long offset = findUnreadRecord(getTopicStart(topicId), index);
         for (OriginPosition end : readEnds) {
             if (end.topicId().equals(topicId)) {
                 // A later history shares this segment's records only up to its points of divergence.
                 long sharedEndOffset = end.offset();
                 for (int laterIndex = search.findSegmentIndex(end); laterIndex > index; laterIndex--) {
-                    sharedEndOffset = Math.min(
-                            sharedEndOffset, segments.get(laterIndex).start().offset());
+                    Segment later = segments.get(laterIndex);
+if (!precedesDivergence(end, later)) {
+sharedEndOffset = Math.min(sharedEndOffset, later.start().offset());
+}
                 }
                 offset = Math.max(
                         offset,
                         findUnreadRecord(new OriginPosition(topicId, end.leaderEpoch(), sharedEndOffset), index));
             }
         }
-        firstOffset = Math.min(firstOffset, offset);
-    }
+        return offset;
+}
 
-    /** Returns the offset of a segment's first retained record after {@code position}, or {@link #NO_RECORD}. */
+private static OriginPosition getTopicStart(Uuid topicId) {
+return new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0);
+}
+
+/** Returns whether {@code position} has an epoch of the history that {@code segment} replaced. */
+private static boolean precedesDivergence(OriginPosition position, Segment segment) {
+return segment.start().leaderEpoch() >= 0 && position.leaderEpoch() >= 0 && position.leaderEpoch() <= segment.previousEnd().leaderEpoch();
+}
+
+/** Returns the offset of a segment's first retained record after {@code position}, or {@link #NO_RECORD}. */
     private long findUnreadRecord(OriginPosition position, int segmentIndex) {
         SplitQuery.AtOriginPosition query = search.createQuery(position, segmentIndex);
         long offset = findNextRecord(query);

@@ -1,0 +1,39 @@
+package io.sitemirror.worker.offsetsync;
+
+import java.util.HashSet;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
+import java.util.Set;
+import io.sitemirror.worker.testing.SimulatedLog;
+/** A second site's copy in {@link TranslationSimulation}, which lags independently and has a consumer at its end. */
+final class OtherSiteCopy {
+    private final OffsetMapBuilder builder = new OffsetMapBuilder(OffsetMap.EMPTY, 0);
+    private final Set<OriginHeader> records = new HashSet<>();
+
+    void copyEntries(SimulatedLog origin, int maxCount) {
+        OriginPosition restart = OriginHistory.findRestartPosition(origin, builder.getOriginEnd());
+        if (restart != null) {
+            builder.startSegment(restart);
+        }
+        builder.advanceOriginEnd(OriginHistory.getLogStart(origin), true);
+        for (LogBatch batch : origin.getBatches(builder.getOriginEnd().offset(), maxCount)) {
+            OriginHeader entry = OriginHistory.getCoordinates(origin, batch);
+            if (!batch.readRecords().isEmpty()) {
+                records.add(entry);
+                builder.addRecord(builder.getCopyEndOffset(), entry.leaderEpoch(), entry.offset());
+            }
+            builder.advanceOriginEnd(entry.getNextPosition(), false);
+        }
+    }
+
+    Set<OriginHeader> getRecords() {
+        return records;
+    }
+
+    ConvertedCommit getCommit() {
+        return new ConvertedCommit(builder.getOriginEnd(), true, builder.build(0, 0, 0).getGapsBefore(Long.MAX_VALUE));
+    }
+}
