@@ -1,5 +1,6 @@
 package io.sitemirror.worker.cli;
 
+import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.budget.LinkBudgets;
 import io.sitemirror.worker.config.ConfigReloader;
 import io.sitemirror.worker.config.MirrorConfig;
@@ -54,9 +55,7 @@ final class Worker {
     /** After leaving its group, a worker keeps serving for this long while other sites move to its successors. */
     private static final Duration HANDOVER_INTERVAL = Duration.ofSeconds(1);
 
-    private record SharedServices(
-            ObservableValue<MirrorConfig> config,
-            KafkaClients clients,
+    private record SharedServices(ObservableValue<MirrorConfig> config, KafkaClients clients, LogClients logClients,
             Admin admin,
             NettyTransport transport,
             GroupMembership membership,
@@ -142,7 +141,7 @@ final class Worker {
                 source,
                 sink,
                 checkpoints,
-                new SharedServices(config, clients, admin, transport, membership, catalog, internalTopics));
+                new SharedServices(config, clients, offsetSyncs.getLogClients(), admin, transport, membership, catalog, internalTopics));
 
         components.push(() -> handOverShards(membership));
         LOG.info("Worker of site {} started: {}", site, addresses);
@@ -171,7 +170,7 @@ final class Worker {
                 transport.getTraffic(),
                 source.getUnsent());
         ProgressLog progress =
-                register(ProgressLog.start(site, shared.clients(), shared.internalTopics(), membership, sampler));
+                ProgressLog.start(site, shared.logClients(), shared.internalTopics(), membership, sampler);
         WorkerReporter reporter = new WorkerReporter(progress::createSample, problems);
         StatusService status = new StatusService(site, config, transport, membership, reporter);
         PositionsClient positions = new PositionsClient(transport, site, List.of(addresses.advertised()));

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.progress;
 
+import io.sitemirror.worker.kafka.log.LogClients;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sitemirror.worker.coordination.Membership;
@@ -37,10 +38,9 @@ import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the progress topic, and stores the times of this worker's shards. Nothing waits for it. */
-public final class ProgressLog implements AutoCloseable {
+public final class ProgressLog {
     private static final String TOPIC = TopicNames.INTERNAL_PREFIX + "progress";
     private static final Duration INTERVAL = Duration.ofSeconds(2);
-    private static final Duration FETCH_INTERVAL = Duration.ofMillis(500);
     private static final Map<String, String> CONFIGS =
             Map.of(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(1 << 20));
 
@@ -71,16 +71,14 @@ public final class ProgressLog implements AutoCloseable {
 
     public static ProgressLog start(
             String site,
-            KafkaClients clients,
+            LogClients clients,
             InternalTopics internalTopics,
             Membership membership,
             Supplier<WorkerSample> sampler) {
-        KafkaEventLoop eventLoop = clients.startEventLoop("progress");
+        KafkaEventLoop eventLoop = clients.eventLoop();
         ProgressLog log = new ProgressLog(site, eventLoop, internalTopics, membership, sampler);
         eventLoop.execute(() -> {
-            LogReader reader = new BrokerLogReader(eventLoop, FETCH_INTERVAL);
-            ProduceClient producer = new BrokerProduceClient(eventLoop);
-            log.topicOpener = () -> log.openTopic(reader, producer);
+            log.topicOpener = () -> log.openTopic(clients.reader(), clients.producer());
             log.topicOpener.run();
             eventLoop.scheduleRepeatedly(INTERVAL, log::storeTimes);
         });
@@ -92,10 +90,7 @@ public final class ProgressLog implements AutoCloseable {
         return tracker.adjustSample(sampler.get(), eventLoop.getCurrentTimeMillis());
     }
 
-    @Override
-    public void close() {
-        eventLoop.close();
-    }
+    
 
     private void openTopic(LogReader reader, ProduceClient producer) {
         cursor.cancel();

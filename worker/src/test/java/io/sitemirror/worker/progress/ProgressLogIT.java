@@ -1,5 +1,7 @@
 package io.sitemirror.worker.progress;
 
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.log.LogClients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -32,7 +34,8 @@ class ProgressLogIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private final EmbeddedKafka kafka = EmbeddedKafka.getShared();
-    private final ProblemRegistry problems = new ProblemRegistry();
+    private final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
+private final ProblemRegistry problems = new ProblemRegistry();
     private volatile WorkerSample sample = createSample(85_000, true);
 
     @Test
@@ -42,7 +45,8 @@ class ProgressLogIT {
                         admin,
                         new ObservableValue<>(TestConfigs.createThreeSites("replication: {factor: 1}")),
                         new ProblemRegistry())) {
-            try (ProgressLog unused = startWorker(1, topics)) {
+            try (KafkaEventLoop eventLoop = clients.startEventLoop("first")) {
+startWorker(1, eventLoop, topics);
                 await().atMost(TIMEOUT)
                         .ignoreExceptions()
                         .until(() -> admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest()))
@@ -52,7 +56,8 @@ class ProgressLogIT {
                                 > 0);
             }
             sample = createSample(0, false);
-            try (ProgressLog restarted = startWorker(2, topics)) {
+            try (KafkaEventLoop eventLoop = clients.startEventLoop("restarted")) {
+ProgressLog restarted = startWorker(2, eventLoop, topics);
                 WorkerReporter reporter = new WorkerReporter(restarted::createSample, problems);
                 await().atMost(TIMEOUT).untilAsserted(() -> {
                     assertThat(restarted.createSample().flows().get(0).lagMs()).isBetween(85_000L, 205_000L);
@@ -70,7 +75,7 @@ class ProgressLogIT {
         }
     }
 
-    private ProgressLog startWorker(long incarnation, InternalTopics topics) {
+    private ProgressLog startWorker(long incarnation, KafkaEventLoop eventLoop, InternalTopics topics) {
         WorkerInfo self = new WorkerInfo(new HostPort("127.0.0.1", 13), incarnation);
         List<WorkerInfo> owners = List.of(self);
         Membership membership = new StaticMembership("harbor", self);
@@ -80,7 +85,7 @@ class ProgressLogIT {
                         "harbor",
                         new SiteAssignment("harbor", 1, owners, self, owners, Map.of("north", owners), owners)));
         return ProgressLog.start(
-                "harbor", new KafkaClients(kafka.getClientProperties()), topics, membership, () -> sample);
+                "harbor", LogClients.create(eventLoop), topics, membership, () -> sample);
     }
 
     private static WorkerSample createSample(long ageMs, boolean caughtUp) {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync.service;
 
+import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.coordination.Membership;
@@ -27,14 +28,15 @@ import java.time.Duration;
 
 /** A worker's offset syncs: one store and index, shared by its sinks and translators. Thread-safe. */
 public final class OffsetSyncs implements AutoCloseable {
-    private static final Duration FETCH_INTERVAL = Duration.ofMillis(20);
+    
     /** About 13 MB per translator, and up to 36 MB for its {@link RecentRanges}. */
     private static final int MAX_CACHED_RANGE_COUNT = 250_000;
 
     private static final int MAX_WINDOW_RANGE_COUNT = 1_024;
 
     private final KafkaEventLoop eventLoop;
-    private final BrokerSyncTopic topic;
+    private final LogClients logClients;
+private final BrokerSyncTopic topic;
     private final SyncStore store;
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
@@ -50,8 +52,9 @@ public final class OffsetSyncs implements AutoCloseable {
         this.catalog = catalog;
         this.problems = problems;
         eventLoop = clients.startEventLoop("offset-syncs");
-        topic = new BrokerSyncTopic(eventLoop, new BrokerProduceClient(eventLoop).limitConnections(1), internalTopics);
-        store = new SyncStore(eventLoop, new BrokerLogReader(eventLoop, FETCH_INTERVAL), topic, catalog, problems);
+        logClients = LogClients.create(eventLoop);
+topic = new BrokerSyncTopic(eventLoop, logClients.producer(), internalTopics);
+        store = new SyncStore(eventLoop, logClients.reader(), topic, catalog, problems);
     }
 
     /** Starts loading the stored syncs in the background. */
@@ -64,7 +67,12 @@ public final class OffsetSyncs implements AutoCloseable {
         return new OffsetSyncs(config, clients, internalTopics, catalog, problems);
     }
 
-    /** Returns a recorder for the thread of {@code scheduler}, to which {@code reader} belongs. */
+    /** Returns the clients of the store's thread, which end with {@link #close}. */
+public LogClients getLogClients() {
+return logClients;
+}
+
+/** Returns a recorder for the thread of {@code scheduler}, to which {@code reader} belongs. */
     public SyncRecorder createRecorder(Scheduler scheduler, LogReader reader) {
         BatchingSyncRecorder recorder = new BatchingSyncRecorder(scheduler, reader, store, problems);
         recorder.setStartsAtEarliest(copy ->

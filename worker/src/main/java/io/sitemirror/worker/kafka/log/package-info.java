@@ -1,0 +1,2 @@
+/** Combines the fetch and produce clients of one event loop. */
+package io.sitemirror.worker.kafka.log;
