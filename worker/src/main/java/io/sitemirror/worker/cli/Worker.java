@@ -1,6 +1,5 @@
 package io.sitemirror.worker.cli;
 
-import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.budget.LinkBudgets;
 import io.sitemirror.worker.config.ConfigReloader;
 import io.sitemirror.worker.config.MirrorConfig;
@@ -10,6 +9,7 @@ import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.http.HttpEndpoints;
 import io.sitemirror.worker.http.StatusService;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.link.netty.NettyTransport;
 import io.sitemirror.worker.link.striping.StripedTransport;
 import io.sitemirror.worker.migration.CompatibilityTopics;
@@ -55,7 +55,10 @@ final class Worker {
     /** After leaving its group, a worker keeps serving for this long while other sites move to its successors. */
     private static final Duration HANDOVER_INTERVAL = Duration.ofSeconds(1);
 
-    private record SharedServices(ObservableValue<MirrorConfig> config, KafkaClients clients, LogClients logClients,
+    private record SharedServices(
+            ObservableValue<MirrorConfig> config,
+            KafkaClients clients,
+            LogClients logClients,
             Admin admin,
             NettyTransport transport,
             GroupMembership membership,
@@ -141,7 +144,15 @@ final class Worker {
                 source,
                 sink,
                 checkpoints,
-                new SharedServices(config, clients, offsetSyncs.getLogClients(), admin, transport, membership, catalog, internalTopics));
+                new SharedServices(
+                        config,
+                        clients,
+                        offsetSyncs.getLogClients(),
+                        admin,
+                        transport,
+                        membership,
+                        catalog,
+                        internalTopics));
 
         components.push(() -> handOverShards(membership));
         LOG.info("Worker of site {} started: {}", site, addresses);

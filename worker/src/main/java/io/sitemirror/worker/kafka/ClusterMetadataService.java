@@ -1,5 +1,7 @@
 package io.sitemirror.worker.kafka;
 
+import io.sitemirror.worker.runtime.Backoff;
+import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
@@ -29,6 +31,8 @@ import org.apache.kafka.common.requests.MetadataResponse;
 final class ClusterMetadataService {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(300);
+    private static final Duration MAX_SILENCE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration TIMEOUT_RESET_DELAY = Duration.ofSeconds(10);
     private static final Duration BOOTSTRAP_TIMEOUT = Duration.ofSeconds(2);
     private static final int POLLED_BROKER_COUNT = 2;
 
@@ -51,6 +55,10 @@ final class ClusterMetadataService {
     /** The last broker list of each polled broker. The first one is the preferred broker. */
     private final Map<Node, Collection<Node>> polledBrokers = new LinkedHashMap<>();
 
+    /** Grows while preferred brokers are replaced, because each replacement repeats requests in a slow cluster. */
+    private final Backoff silenceTimeout = new Backoff(SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT);
+
+    private Cancellable timeoutReset = () -> {};
     private Collection<Node> listedBrokers = List.of();
 
     ClusterMetadataService(Scheduler scheduler, BrokerLister lister, ObservableValue<ClusterView> view) {
@@ -131,7 +139,12 @@ final class ClusterMetadataService {
             sendRequests(polledBrokers.isEmpty() ? brokers : List.of());
             return;
         }
-        polledBrokers.keySet().removeIf(other -> isSilentAt(other, requestNanos));
+        if (polledBrokers.keySet().removeIf(other -> isSilentAt(other, requestNanos))
+                && !polledBrokers.containsKey(view.get().preferredBroker())) {
+            silenceTimeout.nextDelay();
+            timeoutReset.cancel();
+            timeoutReset = scheduler.schedule(TIMEOUT_RESET_DELAY, silenceTimeout::reset);
+        }
         if (polledBrokers.containsKey(node) || polledBrokers.size() < POLLED_BROKER_COUNT) {
             polledBrokers.put(node, brokers);
             // A fenced broker that is cut off from the controller still lists itself.
@@ -145,7 +158,8 @@ final class ClusterMetadataService {
     }
 
     private boolean isSilentAt(Node node, long nanoTime) {
-        return nanoTime - pendingRequestNanos.getOrDefault(node, nanoTime) >= SILENCE_TIMEOUT.toNanos();
+        return nanoTime - pendingRequestNanos.getOrDefault(node, nanoTime)
+                >= silenceTimeout.getDelay().toNanos();
     }
 
     private void onFailure(Node node) {

@@ -86,8 +86,8 @@ public final class KafkaClients {
             String name, IsolationLevel isolation, Map<String, ?> overrides) {
         Map<String, Object> properties = createStockProperties(name);
         properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
-// It has no effect without a group, but the consumer warns if it exceeds the idle timeout.
-properties.put(ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG, 1);
+        // It has no effect without a group, but the consumer warns if it exceeds the idle timeout.
+        properties.put(ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG, 1);
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);

@@ -1,21 +1,18 @@
 package io.sitemirror.worker.progress;
 
-import io.sitemirror.worker.kafka.log.LogClients;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sitemirror.worker.coordination.Membership;
-import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.ProducerIdentity;
-import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.kafka.produce.AppendListener;
-import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
@@ -89,8 +86,6 @@ public final class ProgressLog {
     public WorkerSample createSample() {
         return tracker.adjustSample(sampler.get(), eventLoop.getCurrentTimeMillis());
     }
-
-    
 
     private void openTopic(LogReader reader, ProduceClient producer) {
         cursor.cancel();

@@ -10,8 +10,10 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.Test;
@@ -26,7 +28,7 @@ class ClusterMetadataServiceTest implements ClusterMetadataService.BrokerLister 
     private int serverCount = 3;
     private int stalePort = -1;
     private int requestCount;
-    private Duration latency = Duration.ofMillis(1);
+    private Supplier<Duration> latency = () -> Duration.ofMillis(1);
 
     @Test
     void replacesAFrozenBrokerBeforeTheControllerFencesIt() {
@@ -78,10 +80,23 @@ class ClusterMetadataServiceTest implements ClusterMetadataService.BrokerLister 
         scheduler.advanceTime(Duration.ofSeconds(1));
         assertThat(requestCount).isEqualTo(10);
 
-        latency = Duration.ofSeconds(3);
+        latency = () -> Duration.ofSeconds(3);
         scheduler.advanceTime(Duration.ofSeconds(30));
 
         assertThat(view.get()).isSameAs(initialView);
+    }
+
+    @Test
+    void rarelyReplacesBrokersWhoseLatencyVaries() {
+        startService();
+        List<ClusterView> views = new ArrayList<>();
+        view.subscribe(scheduler, views::add);
+        Random random = new Random(0);
+
+        latency = () -> Duration.ofMillis(random.nextInt(4) == 0 ? 1_100 : 10);
+        scheduler.advanceTime(Duration.ofSeconds(10));
+
+        assertThat(views).hasSizeLessThanOrEqualTo(3);
     }
 
     @Test
@@ -107,7 +122,8 @@ class ClusterMetadataServiceTest implements ClusterMetadataService.BrokerLister 
             scheduler.schedule(Duration.ofSeconds(10), onFailure);
         } else {
             scheduler.schedule(
-                    latency, () -> onResult.accept(List.copyOf(node.port() == stalePort ? brokers : listedBrokers)));
+                    latency.get(),
+                    () -> onResult.accept(List.copyOf(node.port() == stalePort ? brokers : listedBrokers)));
         }
     }
 

@@ -1,9 +1,9 @@
 package io.sitemirror.worker.offsetsync;
 
-import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.ArrayList;
@@ -41,7 +41,8 @@ final class OriginHistory {
         }
         LogPosition epochEnd = position.leaderEpoch() < 0 ? null : origin.findEpochEnd(position.leaderEpoch());
         return epochEnd != null && epochEnd.offset() < position.offset()
-                ? new OriginPosition(origin.getTopicId(), epochEnd.leaderEpoch(), epochEnd.offset()) : null;
+                ? new OriginPosition(origin.getTopicId(), epochEnd.leaderEpoch(), epochEnd.offset())
+                : null;
     }
 
     /** Appends a record, or a marker, which stands for every kind of entry that is not copied. */

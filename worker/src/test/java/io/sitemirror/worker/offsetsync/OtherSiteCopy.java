@@ -1,13 +1,14 @@
 package io.sitemirror.worker.offsetsync;
 
-import java.util.HashSet;
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
-import io.sitemirror.client.OriginHeader;
-import io.sitemirror.client.OriginPosition;
-import java.util.Set;
 import io.sitemirror.worker.testing.SimulatedLog;
+import java.util.HashSet;
+import java.util.Set;
+
 /** A second site's copy in {@link TranslationSimulation}, which lags independently and has a consumer at its end. */
 final class OtherSiteCopy {
     private final OffsetMapBuilder builder = new OffsetMapBuilder(OffsetMap.EMPTY, 0);
@@ -34,6 +35,7 @@ final class OtherSiteCopy {
     }
 
     ConvertedCommit getCommit() {
-        return new ConvertedCommit(builder.getOriginEnd(), true, builder.build(0, 0, 0).getGapsBefore(Long.MAX_VALUE));
+        return new ConvertedCommit(
+                builder.getOriginEnd(), true, builder.build(0, 0, 0).getGapsBefore(Long.MAX_VALUE));
     }
 }

@@ -1,8 +1,5 @@
 package io.sitemirror.worker.offsetsync;
 
-import io.sitemirror.worker.offsetsync.map.Segment;
-import io.sitemirror.worker.offsetsync.map.CopyId;
-import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
-import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
+import io.sitemirror.worker.offsetsync.map.CopyId;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.offsetsync.map.Segment;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
@@ -40,14 +40,13 @@ final class TranslationSimulation {
     private final Random random;
     private final OriginHistory history = new OriginHistory();
     private final double gapProbability;
-private final OtherSiteCopy otherCopy = new OtherSiteCopy();
-private final Random otherCopyRandom;
+    private final OtherSiteCopy otherCopy = new OtherSiteCopy();
+    private final Random otherCopyRandom;
 
-/** The points of divergence that the sink recorded. */
-private final List<OriginPosition> divergences = new ArrayList<>();
+    /** The points of divergence that the sink recorded. */
+    private final List<OriginPosition> divergences = new ArrayList<>();
 
-private int originTruncationCount;
-private final Set<Integer> supersededNumbers = new HashSet<>();
+    private final Set<Integer> supersededNumbers = new HashSet<>();
     /** The origin entry at each copy offset, including those that compaction or retention removed. */
     private final NavigableMap<Long, OriginHeader> copiedEntries = new TreeMap<>();
 
@@ -89,7 +88,7 @@ private final Set<Integer> supersededNumbers = new HashSet<>();
     TranslationSimulation(long seed) {
         random = new Random(new Random(seed).nextLong());
         site = new SimulatedSyncSite(random);
-otherCopyRandom = new Random(seed);
+        otherCopyRandom = new Random(seed);
         gapProbability = List.of(0.0, 0.05, 0.5, 0.5).get(random.nextInt(4));
     }
 
@@ -105,9 +104,9 @@ otherCopyRandom = new Random(seed);
                     history.appendEntry(getLog(ORIGIN), random.nextDouble() < gapProbability);
                 }
                 copyEntries(random.nextInt(30));
-if (step == 0 || otherCopyRandom.nextInt(3) == 0) {
-otherCopy.copyEntries(getLog(ORIGIN), otherCopyRandom.nextInt(80));
-}
+                if (step == 0 || otherCopyRandom.nextInt(3) == 0) {
+                    otherCopy.copyEntries(getLog(ORIGIN), otherCopyRandom.nextInt(80));
+                }
                 addLocalQuery(random.nextInt(4) == 0 ? ORIGIN : COPY);
                 injectFault();
                 site.scheduler.advanceTime(Duration.ofMillis(random.nextInt(400)));
@@ -128,7 +127,6 @@ otherCopy.copyEntries(getLog(ORIGIN), otherCopyRandom.nextInt(80));
         switch (random.nextInt(36)) {
             case 0, 1, 2 -> log.electLeader();
             case 3, 4, 5 -> {
-originTruncationCount += partition.equals(ORIGIN) ? 1 : 0;
                 log.truncate(Math.max(log.getStartOffset(), log.getEndOffset() - random.nextInt(40)));
                 refenceAfterLoss(partition);
             }
@@ -139,10 +137,10 @@ originTruncationCount += partition.equals(ORIGIN) ? 1 : 0;
             }
             case 7, 8 -> log.deleteRecordsBefore(log.getStartOffset() + random.nextInt(60));
             case 9, 10 -> {
-supersededNumbers.addAll(readNumbers(ORIGIN).values());
-log.compact(record -> random.nextInt(3) == 0);
-readNumbers(ORIGIN).values().forEach(supersededNumbers::remove);
-}
+                supersededNumbers.addAll(readNumbers(ORIGIN).values());
+                log.compact(record -> random.nextInt(3) == 0);
+                readNumbers(ORIGIN).values().forEach(supersededNumbers::remove);
+            }
             case 11, 12 -> {
                 sinkWorker.process.kill();
                 sinkWorker = site.startWorker();
@@ -213,15 +211,15 @@ readNumbers(ORIGIN).values().forEach(supersededNumbers::remove);
             return;
         }
         SimulatedLog origin = getLog(ORIGIN);
-OriginPosition position = recorder.getResumePosition();
-OriginPosition restart = OriginHistory.findRestartPosition(origin, position);
-if (restart != null) {
-recorder.recordStart(restart);
-if (position != null && position.topicId().equals(restart.topicId())) {
-divergences.add(restart);
-}
-}
-recorder.recordLoss(OriginHistory.getLogStart(origin));
+        OriginPosition position = recorder.getResumePosition();
+        OriginPosition restart = OriginHistory.findRestartPosition(origin, position);
+        if (restart != null) {
+            recorder.recordStart(restart);
+            if (position != null && position.topicId().equals(restart.topicId())) {
+                divergences.add(restart);
+            }
+        }
+        recorder.recordLoss(OriginHistory.getLogStart(origin));
         for (LogBatch batch : origin.getBatches(recorder.getResumePosition().offset(), maxCount)) {
             OriginHeader entry = OriginHistory.getCoordinates(origin, batch);
             if (!batch.readRecords().isEmpty()) {
@@ -262,14 +260,15 @@ recorder.recordLoss(OriginHistory.getLogStart(origin));
             addOriginQuery(count % 4 == 0 ? ORIGIN : COPY);
         }
         ConvertedCommit commit = otherCopy.getCommit();
-Query<LocalPosition> gapQuery = new Query<>(COPY, 0, () -> translatorWorker.translator.toLocal(COPY, commit.position(), commit.gaps()));
-localQueries.add(gapQuery);
-site.advanceSeconds(2);
-localQueries.remove(gapQuery);
+        Query<LocalPosition> gapQuery =
+                new Query<>(COPY, 0, () -> translatorWorker.translator.toLocal(COPY, commit.position(), commit.gaps()));
+        localQueries.add(gapQuery);
+        site.advanceSeconds(2);
+        localQueries.remove(gapQuery);
         Map<TopicPartition, NavigableMap<Long, Integer>> records =
                 Map.of(ORIGIN, readNumbers(ORIGIN), COPY, readNumbers(COPY));
         checkCopy(records.get(ORIGIN), records.get(COPY));
-checkGaps(records.get(COPY), commit, gapQuery.result);
+        checkGaps(records.get(COPY), commit, gapQuery.result);
         for (Query<LocalPosition> query : localQueries) {
             SimulatedLog log = getLog(query.partition);
             assertThat(query.result).as("%s", query).isNotNull();
@@ -292,24 +291,39 @@ checkGaps(records.get(COPY), commit, gapQuery.result);
     }
 
     /** Checks that a position passes only records that the other site got, and stops early only at one that it did not. */
-private void checkGaps(NavigableMap<Long, Integer> records, ConvertedCommit commit, LocalPosition result) {
-assertThat(result).as("%s", commit).isNotNull();
-Set<Integer> skipped = new HashSet<>(records.headMap(result.offset()).values());
-skipped.removeAll(supersededNumbers);
-otherCopy.getRecords().forEach(entry -> skipped.remove(history.getNumber(entry)));
-OffsetMap map = translatorWorker.store.getIndex().getMap(CopyId.of(site.getIdPartition(COPY)));
-if (!map.segments().stream().map(Segment::start).toList().containsAll(divergences)) {
-// The syncs lost a point of divergence, which headers do not show.
-return;
-}
-assertThat(skipped).as("records in a gap: %s, %s, %s", commit, result, map.segments()).isEmpty();
-// After two truncations, the position can be in a lost epoch of which this copy has no record.
-if (result.kind() == LocalPosition.Kind.BEFORE_GAP && originTruncationCount < 2 && !supersededNumbers.contains(history.getNumber(copiedEntries.get(result.offset())))) {
-assertThat(otherCopy.getRecords().contains(copiedEntries.get(result.offset()))).as("needless stop: %s, %s, %s, %s", commit, result, copiedEntries.get(result.offset()), map.segments()).isFalse();
-}
-}
+    private void checkGaps(NavigableMap<Long, Integer> records, ConvertedCommit commit, LocalPosition result) {
+        assertThat(result).as("%s", commit).isNotNull();
+        Set<Integer> skipped = new HashSet<>(records.headMap(result.offset()).values());
+        skipped.removeAll(supersededNumbers);
+        otherCopy.getRecords().forEach(entry -> skipped.remove(history.getNumber(entry)));
+        OffsetMap map = translatorWorker.store.getIndex().getMap(CopyId.of(site.getIdPartition(COPY)));
+        if (!map.segments().stream().map(Segment::start).toList().containsAll(divergences)) {
+            // The syncs lost a point of divergence, which headers do not show.
+            return;
+        }
+        assertThat(skipped)
+                .as("records in a gap: %s, %s, %s", commit, result, map.segments())
+                .isEmpty();
+        if (result.kind() == LocalPosition.Kind.BEFORE_GAP
+                && !hasLaterLostEpoch(commit, copiedEntries.get(result.offset()))) {
+            assertThat(otherCopy.getRecords().contains(copiedEntries.get(result.offset())))
+                    .as(
+                            "needless stop: %s, %s, %s, %s",
+                            commit, result, copiedEntries.get(result.offset()), map.segments())
+                    .isFalse();
+        }
+    }
 
-/** Checks that the resume positions caused neither a duplicate nor a gap. */
+    /** A copy without a record of a lost epoch cannot tell whether that epoch followed {@code record} or replaced it. */
+    private boolean hasLaterLostEpoch(ConvertedCommit commit, OriginHeader record) {
+        return Stream.concat(
+                        Stream.of(commit.position()), commit.gaps().stream().map(OriginGap::start))
+                .anyMatch(end -> end.topicId().equals(record.topicId())
+                        && end.leaderEpoch() > record.leaderEpoch()
+                        && OriginHistory.findRestartPosition(getLog(ORIGIN), end) != null);
+    }
+
+    /** Checks that the resume positions caused neither a duplicate nor a gap. */
     private void checkCopy(NavigableMap<Long, Integer> originRecords, NavigableMap<Long, Integer> copyRecords) {
         assertThat(List.copyOf(copyRecords.values())).isSorted().hasSameSizeAs(Set.copyOf(copyRecords.values()));
         Set<Integer> missing = new HashSet<>(

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.progress;
 
-import io.sitemirror.worker.kafka.KafkaEventLoop;
-import io.sitemirror.worker.kafka.log.LogClients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +8,8 @@ import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.CatchUpStatus;
 import io.sitemirror.worker.status.CheckpointStatus;
@@ -35,7 +35,7 @@ class ProgressLogIT {
 
     private final EmbeddedKafka kafka = EmbeddedKafka.getShared();
     private final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
-private final ProblemRegistry problems = new ProblemRegistry();
+    private final ProblemRegistry problems = new ProblemRegistry();
     private volatile WorkerSample sample = createSample(85_000, true);
 
     @Test
@@ -46,7 +46,7 @@ private final ProblemRegistry problems = new ProblemRegistry();
                         new ObservableValue<>(TestConfigs.createThreeSites("replication: {factor: 1}")),
                         new ProblemRegistry())) {
             try (KafkaEventLoop eventLoop = clients.startEventLoop("first")) {
-startWorker(1, eventLoop, topics);
+                startWorker(1, eventLoop, topics);
                 await().atMost(TIMEOUT)
                         .ignoreExceptions()
                         .until(() -> admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest()))
@@ -57,7 +57,7 @@ startWorker(1, eventLoop, topics);
             }
             sample = createSample(0, false);
             try (KafkaEventLoop eventLoop = clients.startEventLoop("restarted")) {
-ProgressLog restarted = startWorker(2, eventLoop, topics);
+                ProgressLog restarted = startWorker(2, eventLoop, topics);
                 WorkerReporter reporter = new WorkerReporter(restarted::createSample, problems);
                 await().atMost(TIMEOUT).untilAsserted(() -> {
                     assertThat(restarted.createSample().flows().get(0).lagMs()).isBetween(85_000L, 205_000L);
@@ -84,8 +84,7 @@ ProgressLog restarted = startWorker(2, eventLoop, topics);
                 .set(Map.of(
                         "harbor",
                         new SiteAssignment("harbor", 1, owners, self, owners, Map.of("north", owners), owners)));
-        return ProgressLog.start(
-                "harbor", LogClients.create(eventLoop), topics, membership, () -> sample);
+        return ProgressLog.start("harbor", LogClients.create(eventLoop), topics, membership, () -> sample);
     }
 
     private static WorkerSample createSample(long ageMs, boolean caughtUp) {

@@ -38,14 +38,14 @@ public final class GapSearch {
         List<OriginPosition> readEnds = new ArrayList<>();
         for (OriginGap gap : gaps) {
             if (gap.start().topicId().equals(gap.end().topicId())) {
-gapSearch.searchGap(gap, readEnds);
-} else if (gap.end().offset() > 0) {
-gapSearch.searchGap(new OriginGap(getTopicStart(gap.end().topicId()), gap.end()), readEnds);
-}
-readEnds.add(gap.start());
+                gapSearch.searchGap(gap, readEnds);
+            } else if (gap.end().offset() > 0) {
+                gapSearch.searchGap(new OriginGap(getTopicStart(gap.end().topicId()), gap.end()), readEnds);
+            }
+            readEnds.add(gap.start());
         }
         readEnds.add(position);
-int positionIndex = search.findSegmentIndex(position);
+        int positionIndex = search.findSegmentIndex(position);
         for (int index = 0; index < (positionIndex < 0 ? gapSearch.segments.size() : positionIndex); index++) {
             gapSearch.firstOffset = Math.min(gapSearch.firstOffset, gapSearch.findUnreachedRecord(index, readEnds));
         }
@@ -68,7 +68,8 @@ int positionIndex = search.findSegmentIndex(position);
         int firstIndex = search.findSegmentIndex(gap.start());
         for (int index = firstIndex; index >= 0 && index < segments.size(); index++) {
             if (segments.get(index).start().topicId().equals(end.topicId())) {
-                long offset = Math.max(findUnreadRecord(gap.start(), index), findUnreachedRecord(index, earlierReadEnds));
+                long offset =
+                        Math.max(findUnreadRecord(gap.start(), index), findUnreachedRecord(index, earlierReadEnds));
                 if (offset < findUnreadRecord(end, index)) {
                     firstOffset = Math.min(firstOffset, offset);
                 }
@@ -77,7 +78,7 @@ int positionIndex = search.findSegmentIndex(position);
     }
 
     /** Returns the offset of a segment's first record beyond all {@code readEnds}, or {@link #NO_RECORD}. */
-private long findUnreachedRecord(int index, List<OriginPosition> readEnds) {
+    private long findUnreachedRecord(int index, List<OriginPosition> readEnds) {
         Uuid topicId = segments.get(index).start().topicId();
         long offset = findUnreadRecord(getTopicStart(topicId), index);
         for (OriginPosition end : readEnds) {
@@ -86,9 +87,10 @@ private long findUnreachedRecord(int index, List<OriginPosition> readEnds) {
                 long sharedEndOffset = end.offset();
                 for (int laterIndex = search.findSegmentIndex(end); laterIndex > index; laterIndex--) {
                     Segment later = segments.get(laterIndex);
-if (!precedesDivergence(end, later)) {
-sharedEndOffset = Math.min(sharedEndOffset, later.start().offset());
-}
+                    if (!precedesDivergence(end, later)) {
+                        sharedEndOffset =
+                                Math.min(sharedEndOffset, later.start().offset());
+                    }
                 }
                 offset = Math.max(
                         offset,
@@ -96,18 +98,20 @@ sharedEndOffset = Math.min(sharedEndOffset, later.start().offset());
             }
         }
         return offset;
-}
+    }
 
-private static OriginPosition getTopicStart(Uuid topicId) {
-return new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0);
-}
+    private static OriginPosition getTopicStart(Uuid topicId) {
+        return new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0);
+    }
 
-/** Returns whether {@code position} has an epoch of the history that {@code segment} replaced. */
-private static boolean precedesDivergence(OriginPosition position, Segment segment) {
-return segment.start().leaderEpoch() >= 0 && position.leaderEpoch() >= 0 && position.leaderEpoch() <= segment.previousEnd().leaderEpoch();
-}
+    /** Returns whether {@code position} has an epoch of the history that {@code segment} replaced. */
+    private static boolean precedesDivergence(OriginPosition position, Segment segment) {
+        return segment.start().leaderEpoch() >= 0
+                && position.leaderEpoch() >= 0
+                && position.leaderEpoch() <= segment.previousEnd().leaderEpoch();
+    }
 
-/** Returns the offset of a segment's first retained record after {@code position}, or {@link #NO_RECORD}. */
+    /** Returns the offset of a segment's first retained record after {@code position}, or {@link #NO_RECORD}. */
     private long findUnreadRecord(OriginPosition position, int segmentIndex) {
         SplitQuery.AtOriginPosition query = search.createQuery(position, segmentIndex);
         long offset = findNextRecord(query);

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.offsetsync.service;
 
-import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.coordination.Membership;
@@ -8,9 +7,8 @@ import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.MetadataLeaderEpochs;
-import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
 import io.sitemirror.worker.kafka.fetch.LogReader;
-import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
+import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
@@ -24,11 +22,10 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
-import java.time.Duration;
 
 /** A worker's offset syncs: one store and index, shared by its sinks and translators. Thread-safe. */
 public final class OffsetSyncs implements AutoCloseable {
-    
+
     /** About 13 MB per translator, and up to 36 MB for its {@link RecentRanges}. */
     private static final int MAX_CACHED_RANGE_COUNT = 250_000;
 
@@ -36,7 +33,7 @@ public final class OffsetSyncs implements AutoCloseable {
 
     private final KafkaEventLoop eventLoop;
     private final LogClients logClients;
-private final BrokerSyncTopic topic;
+    private final BrokerSyncTopic topic;
     private final SyncStore store;
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
@@ -53,7 +50,7 @@ private final BrokerSyncTopic topic;
         this.problems = problems;
         eventLoop = clients.startEventLoop("offset-syncs");
         logClients = LogClients.create(eventLoop);
-topic = new BrokerSyncTopic(eventLoop, logClients.producer(), internalTopics);
+        topic = new BrokerSyncTopic(eventLoop, logClients.producer(), internalTopics);
         store = new SyncStore(eventLoop, logClients.reader(), topic, catalog, problems);
     }
 
@@ -68,11 +65,11 @@ topic = new BrokerSyncTopic(eventLoop, logClients.producer(), internalTopics);
     }
 
     /** Returns the clients of the store's thread, which end with {@link #close}. */
-public LogClients getLogClients() {
-return logClients;
-}
+    public LogClients getLogClients() {
+        return logClients;
+    }
 
-/** Returns a recorder for the thread of {@code scheduler}, to which {@code reader} belongs. */
+    /** Returns a recorder for the thread of {@code scheduler}, to which {@code reader} belongs. */
     public SyncRecorder createRecorder(Scheduler scheduler, LogReader reader) {
         BatchingSyncRecorder recorder = new BatchingSyncRecorder(scheduler, reader, store, problems);
         recorder.setStartsAtEarliest(copy ->
