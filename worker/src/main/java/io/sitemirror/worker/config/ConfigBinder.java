@@ -6,6 +6,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -33,14 +34,24 @@ final class ConfigBinder {
         this.placeholders = placeholders;
         this.siteNames = siteNames;
         scalarParsers = Map.of(
-                String.class, text -> text,
-                int.class, ConfigBinder::parseInteger,
-                boolean.class, ConfigBinder::parseBoolean,
-                Path.class, text -> placeholders.directory().resolve(text),
-                HostPort.class, HostPort::parse,
-                BitRate.class, BitRate::parse,
-                NamePattern.class, NamePattern::new,
-                StartPosition.class, StartPosition::parse);
+                String.class,
+                text -> text,
+                int.class,
+                ConfigBinder::parseInteger,
+                boolean.class,
+                ConfigBinder::parseBoolean,
+                Path.class,
+                text -> placeholders.directory().resolve(text),
+                HostPort.class,
+                HostPort::parse,
+                BitRate.class,
+                BitRate::parse,
+                Duration.class,
+                ConfigBinder::parseDuration,
+                NamePattern.class,
+                NamePattern::new,
+                StartPosition.class,
+                StartPosition::parse);
     }
 
     static String getKey(RecordComponent component) {
@@ -176,6 +187,15 @@ final class ConfigBinder {
             throw new IllegalArgumentException("expected an integer of at most 9 digits, found '" + text + "'");
         }
         return Integer.parseInt(text);
+    }
+
+    private static Duration parseDuration(String text) {
+        String compact = text.replace(" ", "");
+        if (!compact.matches("(?i)[1-9]\\d{0,5}[smh]")) {
+            throw new IllegalArgumentException(
+                    "expected a positive duration such as 90s, 2m or 1h, found '" + text + "'");
+        }
+        return Duration.parse("PT" + compact);
     }
 
     private static boolean parseBoolean(String text) {

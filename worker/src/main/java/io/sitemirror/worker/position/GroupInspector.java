@@ -48,7 +48,7 @@ final class GroupInspector {
         Set<String> topics = new TreeSet<>(group.getSubscribedTopics());
         if (topics.isEmpty()) {
             group.positions.values().stream()
-                    .filter(position -> position.source.equals(scope.site()))
+                    .filter(position -> position.getSource().equals(scope.site()))
                     .forEach(position -> topics.add(position.partition.topic()));
         }
         for (String topic : topics) {
@@ -101,9 +101,9 @@ final class GroupInspector {
             summary.putPositionCounts(
                     described.getState(), summary.getPositionCountsOrDefault(described.getState(), 0) + 1);
             summary.setMissingRecordCount(summary.getMissingRecordCount() + described.getMissingRecordCount());
-            sources.add(position.source);
-            conflictSites.addAll(position.conflictSites);
-            if (position.translationState == TranslationState.NO_PARTITION) {
+            sources.add(position.getSource());
+            conflictSites.addAll(position.getConflictSites());
+            if (position.getTranslationState() == TranslationState.NO_PARTITION) {
                 missingTopics.add(position.partition.topic());
             }
             if (isTranslationWithheld(position)) {
@@ -125,20 +125,20 @@ final class GroupInspector {
     }
 
     private boolean isTranslationWithheld(PositionState position) {
-        Checkpoint checkpoint = position.findCheckpoint(position.source);
-        if (position.translationState != TranslationState.ACTIVE
+        Checkpoint checkpoint = position.findCheckpoint(position.getSource());
+        if (position.getTranslationState() != TranslationState.ACTIVE
                 || checkpoint == null
                 || checkpoint.version().kind() != CheckpointVersion.Kind.COMMIT) {
             return false;
         }
         LocalPosition translation = offsets.toLocal(position.partition, checkpoint.position());
-        return translation == null || translation.offset() != position.committedOffset;
+        return translation == null || translation.offset() != position.getCommittedOffset();
     }
 
     private GroupSummary.Builder describeActivity(GroupState group) {
         boolean unexported = group.positions.values().stream()
-                .anyMatch(
-                        position -> position.unconvertedCommit != null && scope.includesPartition(position.partition));
+                .anyMatch(position ->
+                        position.getUnconvertedCommit() != null && scope.includesPartition(position.partition));
         return GroupSummary.newBuilder()
                 .setSite(scope.site())
                 .setGroup(group.name)
@@ -149,21 +149,22 @@ final class GroupInspector {
     }
 
     private GroupSummary.Position describePosition(PositionState position) {
-        Checkpoint checkpoint = position.findCheckpoint(position.source);
+        Checkpoint checkpoint = position.findCheckpoint(position.getSource());
         long originOffset = checkpoint == null
                 ? PositionState.NO_OFFSET
                 : checkpoint.position().offset();
-        OriginPosition copyEnd = position.translationState == TranslationState.CLAMPED && position.committedOffset >= 0
-                ? offsets.toOrigin(position.partition, position.committedOffset, OriginPosition.UNKNOWN_EPOCH)
+        OriginPosition copyEnd = position.getTranslationState() == TranslationState.CLAMPED
+                        && position.getCommittedOffset() >= 0
+                ? offsets.toOrigin(position.partition, position.getCommittedOffset(), OriginPosition.UNKNOWN_EPOCH)
                 : null;
         return GroupSummary.Position.newBuilder()
                 .setTopic(position.partition.topic())
                 .setPartition(position.partition.partition())
-                .setSource(position.source)
+                .setSource(position.getSource())
                 .setOriginOffset(originOffset)
-                .setCommittedOffset(position.committedOffset)
-                .setState(position.translationState.name())
-                .addAllConflictSites(position.conflictSites)
+                .setCommittedOffset(position.getCommittedOffset())
+                .setState(position.getTranslationState().name())
+                .addAllConflictSites(position.getConflictSites())
                 .setMissingRecordCount(copyEnd == null ? 0 : Math.max(0, originOffset - copyEnd.offset()))
                 .build();
     }

@@ -202,7 +202,7 @@ final class PositionMirror {
             sources.forEach((name, source) ->
                     receivedNanos.compute(name, (key, absent) -> source.importer.getReceivedNanos(shard)));
             shard.importProgress.setReceived(receivedNanos);
-            shard.planner.setDarkSite(findDarkSite(receivedNanos));
+            shard.importProgress.setDarkSite(findDarkSite(receivedNanos), scheduler.getNanoTime());
         }
         supervisor.onPartitionsChanged(changedPartitions, invalidatedPartitions);
         changedPartitions.clear();

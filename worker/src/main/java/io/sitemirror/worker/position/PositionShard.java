@@ -8,6 +8,7 @@ import io.sitemirror.worker.position.commit.TransactionScheduler;
 import io.sitemirror.worker.position.commit.TranslationPlanner;
 import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
 import io.sitemirror.worker.position.exchange.CheckpointInbox;
+import io.sitemirror.worker.position.exchange.ExchangeShard;
 import io.sitemirror.worker.position.exchange.ExportBatcher;
 import io.sitemirror.worker.position.exchange.ImportProgress;
 import io.sitemirror.worker.position.ingest.CommitConverter;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * One partition of {@code __consumer_offsets} during one {@link ShardSession}. It loads the stored state, replays the
  * log up to its claim, and then reads, stores and commits independently, so that a failed write stops nothing else.
  */
-public final class PositionShard implements ShardReader.Listener {
+public final class PositionShard implements ShardReader.Listener, ExchangeShard {
     /** Covers the default session timeout of 45 s, after which the coordinator has removed dead members itself. */
     private static final long RESTART_WINDOW_MS = 60_000;
 
@@ -138,6 +139,27 @@ public final class PositionShard implements ShardReader.Listener {
         }
     }
 
+    @Override
+    public ShardId getId() {
+        return id;
+    }
+
+    @Override
+    public ShardState getState() {
+        return state;
+    }
+
+    @Override
+    public CheckpointInbox getInbox() {
+        return inbox;
+    }
+
+    @Override
+    public @Nullable String getDarkSite() {
+        return importProgress.getConfirmedDarkSite(scheduler.getNanoTime());
+    }
+
+    @Override
     public boolean isRunning() {
         return phase instanceof Running && !session.isClosed();
     }
@@ -170,16 +192,17 @@ public final class PositionShard implements ShardReader.Listener {
                 : OptionalLong.empty();
     }
 
-    /** Returns whether another site may hold checkpoints of this site that the shard has lost. */
+    @Override
     public boolean isReturnPending() {
         return !progress.getCheckpointsReturned();
     }
 
+    @Override
     public long getMaxSilenceMs() {
         return importProgress.getMaxSilenceMs(state.getScope().configuredSites().size() - 1, scheduler.getNanoTime());
     }
 
-    /** Returns the latest time at which all local commits are known to have been read. */
+    @Override
     public long getCaughtUpNanos() {
         return phase instanceof Running running ? running.reader().getCaughtUpNanos() : Long.MIN_VALUE;
     }
@@ -199,16 +222,17 @@ public final class PositionShard implements ShardReader.Listener {
                 phase instanceof Running running ? running.committer().getWrittenPositions() : Stream.of();
         return Stream.of(planner.getDeferredPositions().stream(), state.positionsToTranslate.stream(), writtenPositions)
                 .flatMap(positions -> positions)
-                .anyMatch(position -> position.translationState == TranslationState.ACTIVE
-                        && position.openCommitCount == 0
+                .anyMatch(position -> position.getTranslationState() == TranslationState.ACTIVE
+                        && position.getOpenCommitCount() == 0
                         && !activity.hasMembers(position)
-                        && position.history.getTimeMs() < timeMs);
+                        && position.getHistory().getTimeMs() < timeMs);
     }
 
     List<PositionState> takePositionsToExport() {
         return exportBatcher.takeDuePositions(state.positionsToExport.drain(), scheduler.getNanoTime());
     }
 
+    @Override
     public void startCatchUp() {
         if (phase instanceof Running running) {
             running.committer().startCatchUp();
@@ -227,8 +251,7 @@ public final class PositionShard implements ShardReader.Listener {
         ShardReader reader = running.reader();
         ShardCommitter committer = running.committer();
         committer.runTick(importProgress::finishTransaction);
-        state.groupsToSeed.forEach(summary::checkGroupType);
-        converter.convertCommits();
+        converter.convertCommits(summary::checkGroup);
         boolean merged = !committer.hasTransaction() && mergeCheckpoints(reader);
         checkLeaderEpoch(reader);
         boolean leaderChanged = reader.getReadPosition().leaderEpoch() != progress.getReadLeaderEpoch();
@@ -315,7 +338,7 @@ public final class PositionShard implements ShardReader.Listener {
     /** Merges the received checkpoints, and returns false while some wait for the local commits that precede them. */
     private boolean mergeCheckpoints(ShardReader reader) {
         if (barrierOffset == null) {
-            inbox.queueGenerations();
+            inbox.queueVersions();
             importProgress.mergeReceived(!inbox.needsMarker());
             if (inbox.needsMarker()) {
                 barrierOffset = Long.MAX_VALUE;
@@ -326,7 +349,7 @@ public final class PositionShard implements ShardReader.Listener {
             }
         } else if (reader.getReadPosition().offset() >= barrierOffset) {
             barrierOffset = null;
-            inbox.mergeGenerations();
+            inbox.mergeVersions();
             importProgress.finishBarrier();
         }
         return barrierOffset == null;

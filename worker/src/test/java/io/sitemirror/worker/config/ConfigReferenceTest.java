@@ -10,6 +10,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -31,6 +32,8 @@ class ConfigReferenceTest {
             "address",
             BitRate.class,
             "rate",
+            Duration.class,
+            "duration",
             NamePattern.class,
             "pattern",
             StartPosition.class,

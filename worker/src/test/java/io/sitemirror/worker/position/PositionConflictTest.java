@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.testing.TestConfigs;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +36,7 @@ class PositionConflictTest extends PositionScenario {
         mesh.advanceSeconds(20);
         commitAndWait(north, 600);
 
-        assertPositions(600, 203, 203);
+        assertPositions(600, 207, 207);
         assertThat(harbor.getProblemKinds()).containsExactly("position_conflict");
         north.resolveConflicts(GROUP);
         mesh.advanceSeconds(2);
@@ -48,17 +47,18 @@ class PositionConflictTest extends PositionScenario {
     @Test
     void configuredOwnerWinsAConflictButNotALaterMove() {
         startConflict();
-        mesh.config.set(TestConfigs.createThreeSites("groups: {owners: [{pattern: billing, site: north}]}"));
+        configureGroups("owners: [{pattern: billing, site: north}]");
         mesh.advanceSeconds(10);
 
-        assertPositions(503, 503, 503);
+        assertPositions(507, 507, 507);
         assertThat(harbor.getProblemKinds()).isEmpty();
         commitAndWait(harbor, 700);
         assertPositions(700, 700, 700);
     }
 
     private void startConflict() {
-        for (int round = 1; round <= 3; round++) {
+        configureGroups("max-overlap: 6s");
+        for (int round = 1; round <= 7; round++) {
             east.commitPosition(GROUP, ORIGIN, 200 + round);
             commitAndWait(north, 500 + round);
         }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.testing.TestConfigs;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -21,6 +22,10 @@ abstract class PositionScenario {
         north.commitPosition(GROUP, ORIGIN, 100);
         mesh.advanceSeconds(10);
         assertPositions(100, 100, 100);
+    }
+
+    void configureGroups(String settings) {
+        mesh.config.set(TestConfigs.createThreeSites("groups: {" + settings + "}"));
     }
 
     void commitAndWait(SimulatedSite site, long position) {

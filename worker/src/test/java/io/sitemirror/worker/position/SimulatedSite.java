@@ -162,7 +162,8 @@ final class SimulatedSite extends AbstractSite {
         return workers.stream()
                 .flatMap(worker -> worker.mirror.getRunningShards().stream())
                 .flatMap(shard -> shard.state.getPositions(getPartition(origin)).stream())
-                .anyMatch(position -> position.group.name.equals(group) && !position.conflictSites.isEmpty());
+                .anyMatch(position -> position.group.name.equals(group)
+                        && !position.getConflictSites().isEmpty());
     }
 
     /** Does what {@code failover} asks of the position owners. */

@@ -98,13 +98,15 @@ class SkipPreventionTest extends PositionScenario {
 
     @Test
     void batchJobIsInAConflictWithAConsumerThatRunsContinuously() {
+        configureGroups("max-overlap: 10s");
         north.joinGroup(GROUP, List.of(ORIGIN));
         for (int round = 1; round <= 2; round++) {
             commitAndWait(east, 200L * round);
             commitAndWait(north, 200L * round + 100);
             mesh.advanceSeconds(20);
         }
-        assertPositions(500, 400, 400);
+        commitAndWait(north, 600);
+        assertPositions(600, 400, 400);
         assertThat(harbor.getProblemKinds()).containsExactly("position_conflict");
     }
 
@@ -184,15 +186,16 @@ class SkipPreventionTest extends PositionScenario {
     @Test
     void doesNotSeedATopicOfWhichTheGroupReadsASmallPart() {
         mesh.sites.forEach(site -> site.setPartitionCount(30));
+        mesh.advanceSeconds(1);
         for (int index = 1; index < 10; index++) {
             north.coordinator.commitOffset(
-                    GROUP, new TopicPartition(north.getPartition(ORIGIN).topic(), index), new OffsetAndMetadata(5));
+                    "other", new TopicPartition(north.getPartition(ORIGIN).topic(), index), new OffsetAndMetadata(5));
         }
         mesh.advanceSeconds(3);
         String topic = east.getPartition(ORIGIN).topic();
-        assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition(topic, 9)))
+        assertThat(east.coordinator.fetchOffset("other", new TopicPartition(topic, 9)))
                 .isNotNull();
-        assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition(topic, 10)))
+        assertThat(east.coordinator.fetchOffset("other", new TopicPartition(topic, 10)))
                 .isNull();
     }
 

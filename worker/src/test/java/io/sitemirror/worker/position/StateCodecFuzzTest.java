@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
@@ -81,7 +82,7 @@ public class StateCodecFuzzTest {
                         MESH.simulation,
                         new ActivityDetector(MESH.simulation))
                 .planWrites();
-        new CommitConverter(state, SITE.workers.get(0).translator).convertCommits();
+        new CommitConverter(state, SITE.workers.get(0).translator).convertCommits(group -> {});
         new ExpirySweep(state, MESH.simulation, 0).runStep(Duration.ZERO);
         StateCodec.drainClampedChanges(state);
         for (KeyValue change : StateCodec.drainChanges(state, progress)) {
@@ -97,9 +98,8 @@ public class StateCodecFuzzTest {
     private static Map<ByteBuffer, ByteBuffer> createRecords(StoredPositionBlock block, int blockIndex) {
         StoredPositionBlock.Builder value =
                 StoredPositionBlock.newBuilder().addTopics("orders").addTopicIds(TopicIds.toProto(new Uuid(1, 1)));
-        SimulatedMesh.SITE_NAMES.forEach(site ->
-                value.addGenerations(CheckpointVersion.createAfter(List.of(), site, 0, CheckpointVersion.Kind.COMMIT, 0)
-                        .toProto()));
+        SimulatedMesh.SITE_NAMES.forEach(site -> value.addGenerations(
+                CheckpointVersion.createAfter(List.of(), site, Set.of(), 0).toProto()));
         return new LinkedHashMap<>(Map.of(
                 encodeMessage(createKey().setBlockIndex(blockIndex).build()),
                 encodeMessage(value.mergeFrom(block).build())));

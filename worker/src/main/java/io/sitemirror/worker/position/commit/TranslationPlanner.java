@@ -5,6 +5,7 @@ import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.state.ActivityDetector;
@@ -17,7 +18,6 @@ import io.sitemirror.worker.position.state.ShardSummary;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -31,9 +31,6 @@ public final class TranslationPlanner {
     private static final int MAX_GROUPS_PER_TRANSACTION = 2_000;
 
     private static final int MAX_WRITES_PER_TRANSACTION = 20_000;
-    /** Exceeds the time between two sites' first or last checkpoints when this site itself starts or is cut off. */
-    private static final long DARK_SITE_CONFIRMATION_NANOS =
-            Duration.ofSeconds(3).toNanos();
 
     private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
     private static final long REJECTION_RETRY_INTERVAL_NANOS =
@@ -42,20 +39,22 @@ public final class TranslationPlanner {
     /**
      * An offset to commit.
      *
+     * @param lineage the join of the merged checkpoints' lineages
      * @param replacedRecordOffset the position's record offset at the time of the decision
      */
-    public record Write(PositionState position, Checkpoint checkpoint, LocalPosition local, long replacedRecordOffset) {
+    public record Write(
+            PositionState position,
+            Checkpoint checkpoint,
+            LocalPosition local,
+            Lineage lineage,
+            long replacedRecordOffset) {
         @Nullable
         public OriginPosition getUnclamped() {
             boolean isClamped = local.kind() == LocalPosition.Kind.CLAMPED
                     && checkpoint.version().kind() == CheckpointVersion.Kind.COMMIT;
-            return isClamped && !position.selectGenerations().independent() ? checkpoint.position() : null;
+            return isClamped && !position.mergeVersions().isIndependent() ? checkpoint.position() : null;
         }
     }
-
-    private static final Comparator<Write> POSITION_ORDER = Comparator.<Write>comparingLong(
-                    write -> write.local().offset())
-            .thenComparingLong(write -> write.checkpoint().position().offset());
 
     private final PositionQueue deferredPositions = new PositionQueue(PositionQueue.Purpose.RETRY_DEFERRED);
     private final PositionQueue rejectedPositions = new PositionQueue(PositionQueue.Purpose.RETRY_REJECTED);
@@ -64,9 +63,7 @@ public final class TranslationPlanner {
     private final OffsetTranslator offsets;
     private final Scheduler clock;
     private final ActivityDetector activity;
-    private @Nullable String darkSite;
-    private long darkSinceNanos;
-    private boolean darkSiteConfirmed;
+    private final TranslationSelector selector;
     private long evaluationCount;
     private long retryNanos = Long.MIN_VALUE;
     private long rejectionRetryNanos = Long.MIN_VALUE;
@@ -82,44 +79,23 @@ public final class TranslationPlanner {
         this.offsets = offsets;
         this.clock = clock;
         this.activity = activity;
-    }
-
-    /** Sets the only site from which no checkpoints arrive. */
-    public void setDarkSite(@Nullable String site) {
-        if (!Objects.equals(site, darkSite)) {
-            darkSite = site;
-            darkSinceNanos = clock.getNanoTime();
-            darkSiteConfirmed = false;
-        } else if (site != null
-                && !darkSiteConfirmed
-                && clock.getNanoTime() - darkSinceNanos >= DARK_SITE_CONFIRMATION_NANOS) {
-            darkSiteConfirmed = true;
-            state.groups.values().stream()
-                    .flatMap(group -> group.positions.values().stream())
-                    .filter(position -> position.translationState == TranslationState.ACTIVE)
-                    .forEach(state::requestEvaluation);
-        }
-    }
-
-    @Nullable
-    public String getConfirmedDarkSite() {
-        return darkSiteConfirmed ? darkSite : null;
+        selector = new TranslationSelector(state, offsets);
     }
 
     /** Starts the lookups that translating {@code checkpoint} needs, and returns whether any is pending. */
     public boolean prefetchTranslation(PositionState position, Checkpoint checkpoint) {
         MirrorScope scope = state.getScope();
         // A copy's offset map is loaded by its first translation, but an origin's end is looked up for every advance.
-        return !position.clamped
+        return !position.isClamped()
                 && position.group.included
-                && (position.translationState != TranslationState.EXACT || scope.isOrigin(position.partition))
+                && (position.getTranslationState() != TranslationState.EXACT || scope.isOrigin(position.partition))
                 && scope.includesPartition(position.partition)
                 && startLookups(position, checkpoint);
     }
 
     private boolean startLookups(PositionState position, Checkpoint checkpoint) {
-        boolean topicConfirmed = position.confirmTopic(offsets);
-        return offsets.toLocal(position.partition, checkpoint.position()) == null || !topicConfirmed;
+        boolean topicConfirmed = state.confirmTopic(position, offsets);
+        return selector.findLocalPosition(position, checkpoint) == null || !topicConfirmed;
     }
 
     /** Evaluates queued positions until the queue is empty or one transaction is full. */
@@ -160,7 +136,7 @@ public final class TranslationPlanner {
 
     /** Returns whether nothing has happened since {@code write} was planned that it must not overwrite. */
     public boolean isStillValid(Write write) {
-        return write.position().recordOffset == write.replacedRecordOffset()
+        return write.position().getRecordOffset() == write.replacedRecordOffset()
                 && !activity.isProtected(
                         write.position(), write.checkpoint().version().kind());
     }
@@ -170,10 +146,10 @@ public final class TranslationPlanner {
      * can cause the next abort, so the next transaction omits those that only follow the copy.
      */
     public void retryWrite(Write write) {
-        if (write.position().translationState == TranslationState.CLAMPED
+        if (write.position().getTranslationState() == TranslationState.CLAMPED
                 && write.local().kind() == LocalPosition.Kind.CLAMPED
-                && write.position().imported
-                && write.local().offset() >= write.position().committedOffset) {
+                && write.position().isImported()
+                && write.local().offset() >= write.position().getCommittedOffset()) {
             state.clampedAdvances.addPosition(write.position());
             state.clampedAdvances.skipNextRelease();
         } else {
@@ -188,8 +164,9 @@ public final class TranslationPlanner {
 
     /** Records that the broker holds the offset of {@code write}. */
     public void confirmWrite(Write write) {
-        if (write.position().imported
-                && write.position().committedOffset == write.local().offset()) {
+        if (write.position().isImported()
+                && write.position().getCommittedOffset() == write.local().offset()) {
+            state.setLineage(write.position(), write.lineage());
             state.setUnclamped(write.position(), write.getUnclamped());
         }
         boolean isSeed = write.checkpoint().version().kind() == CheckpointVersion.Kind.SEED;
@@ -197,8 +174,8 @@ public final class TranslationPlanner {
                 write.position(),
                 isSeed ? TranslationState.SEEDED : toState(write.local()),
                 write.checkpoint().getSite(),
-                write.position().selectGenerations());
-        if (write.position().earlierPendingCheckpoint != null) {
+                write.position().mergeVersions());
+        if (write.position().getEarlierPendingCheckpoint() != null) {
             summary.setPending(write.position());
         }
     }
@@ -209,174 +186,93 @@ public final class TranslationPlanner {
     }
 
     private @Nullable Write evaluatePosition(PositionState position) {
-        MergeResult selection = position.selectGenerations();
-        if ((selection.getKind() == CheckpointVersion.Kind.RETIRED || repeatsDarkSitesCheckpoint(position, selection))
-                && position.committedOffset != PositionState.NO_OFFSET
-                && activity.isActive(position)) {
+        if (position.isRemovalPending()) {
+            state.confirmTopic(position, offsets);
+        }
+        MergeResult merge = position.mergeVersions();
+        boolean isAbsent = position.getCommittedOffset() == PositionState.NO_OFFSET;
+        if (merge.getKind() == CheckpointVersion.Kind.RETIRED && !isAbsent && activity.isActive(position)) {
             state.adoptCommittedOffset(position);
-            selection = position.selectGenerations();
+            merge = position.mergeVersions();
         }
-        CheckpointVersion.Kind kind = selection.getKind();
+        state.applyMerge(position, merge);
+        CheckpointVersion.Kind kind = merge.getKind();
         String site = state.getScope().site();
-        if (kind == CheckpointVersion.Kind.RETIRED) {
-            state.retireLocalCheckpoint(position);
-        }
-        if (selection.independent()) {
-            position.history.clearOverrides();
-            state.setUnclamped(position, null);
-        }
-        boolean isAbsent = position.committedOffset == PositionState.NO_OFFSET;
         if (!position.group.included
                 || position.group.isShareGroup()
-                || selection.winners().isEmpty()
+                || merge.winners().isEmpty()
                 || (isAbsent && kind == CheckpointVersion.Kind.RETIRED)) {
-            summary.setState(position, TranslationState.NONE, "", selection);
-        } else if (kind == CheckpointVersion.Kind.SEED
-                ? position.hasOwnCommit() || selection.includesSite(site)
-                : isOwnCommitCurrent(position, selection)) {
-            summary.setState(position, TranslationState.LOCAL, site, selection);
+            summary.setState(position, TranslationState.NONE, "", merge);
+            return null;
+        }
+        List<Checkpoint> candidates =
+                keepsLocalOffset(position, merge) ? List.of() : selector.findCandidates(position, merge);
+        String source = candidates.isEmpty()
+                ? site
+                : candidates.get(candidates.size() - 1).getSite();
+        if (candidates.isEmpty() || (position.hasOwnCommit() && source.equals(site))) {
+            summary.setState(position, TranslationState.LOCAL, site, merge);
         } else if (!state.getScope().includesPartition(position.partition)) {
-            summary.setState(
-                    position,
-                    TranslationState.NO_PARTITION,
-                    selection.winners().get(0).site(),
-                    selection);
+            summary.setState(position, TranslationState.NO_PARTITION, source, merge);
         } else if (activity.isProtected(position, kind)) {
             if (!activity.hasMembers(position)) {
                 deferredPositions.add(position);
             }
-            summary.setState(
-                    position,
-                    TranslationState.ACTIVE,
-                    selection.winners().get(0).site(),
-                    selection);
+            summary.setState(position, TranslationState.ACTIVE, source, merge);
         } else {
-            return translatePosition(position, selection);
+            Write write = state.confirmTopic(position, offsets)
+                    ? selector.selectTranslation(position, merge, candidates)
+                    : null;
+            if (write != null) {
+                return isWriteDue(write, merge) ? write : null;
+            }
+            position.recordLookup(false, position.getEarlierPendingCheckpoint());
+            state.suspendPosition(position);
+            summary.setState(position, TranslationState.PENDING, source, merge);
         }
         return null;
     }
 
-    /** Such a commit starts no generation by itself, but the dark site's checkpoint may not have reached every site. */
-    private boolean repeatsDarkSitesCheckpoint(PositionState position, MergeResult selection) {
-        if (!darkSiteConfirmed
-                || !position.imported
-                || !position.translationRepeated
-                || selection.getKind() != CheckpointVersion.Kind.COMMIT
-                || selection.winners().size() != 1) {
-            return false;
-        }
-        Checkpoint checkpoint = Objects.requireNonNull(
-                position.findCheckpoint(selection.winners().get(0).site()));
-        Write write = checkpoint.getSite().equals(darkSite) ? createWrite(position, checkpoint) : null;
-        return write != null && write.local().offset() == position.committedOffset;
+    /** Where the group has run, its reset policy decides about a partition that it could have committed and did not. */
+    private boolean keepsLocalOffset(PositionState position, MergeResult merge) {
+        String site = state.getScope().site();
+        return (position.getUnconvertedCommit() != null && merge.includesSite(site))
+                || (merge.getKind() == CheckpointVersion.Kind.SEED
+                        && (position.hasOwnCommit()
+                                || merge.winners().stream()
+                                        .anyMatch(seed -> seed.site().equals(site) && !seed.passive())));
     }
 
-    private boolean isOwnCommitCurrent(PositionState position, MergeResult selection) {
-        String site = state.getScope().site();
-        return position.unconvertedCommit != null
-                ? selection.includesSite(site)
-                : position.hasOwnCommit() && selection.keepsOwnCommit(site);
-    }
-
-    private @Nullable Write translatePosition(PositionState position, MergeResult selection) {
-        Write write = position.confirmTopic(offsets) ? findLowestTranslation(position, selection) : null;
-        if (write == null) {
-            position.clamped = false;
-            state.suspendPosition(position);
-            summary.setState(
-                    position,
-                    TranslationState.PENDING,
-                    selection.winners().get(0).site(),
-                    selection);
-            return null;
-        }
-
-        String site = state.getScope().site();
-        if (position.hasOwnCommit()
-                && selection.includesSite(site)
-                && write.local().offset() >= position.committedOffset) {
-            summary.setState(position, TranslationState.LOCAL, site, selection);
-            return null;
-        }
-        if (position.rewindCheckpointLost && position.imported && write.local().offset() > position.committedOffset) {
-            summary.setState(position, TranslationState.NONE, "", selection);
-            return null;
-        }
-        boolean retired = selection.getKind() == CheckpointVersion.Kind.RETIRED;
-        if (retired
-                && position.imported
-                && write.local().kind() == LocalPosition.Kind.RAISED
-                && position.committedOffset <= write.local().offset()) {
-            // Following the log start would keep the offset from expiring.
-            summary.setState(position, TranslationState.NONE, "", selection);
-            return null;
-        }
-        if (position.imported
-                && position.committedOffset == write.local().offset()
-                && position.metadataHash == write.checkpoint().metadata().hashCode()
-                && (retired || !position.refreshDue)) {
-            confirmWrite(write);
-            return null;
-        }
-        if (position.checkpointsOutdated
-                && position.imported
+    /** Returns whether {@code write} is to be committed now, and otherwise records the position's state. */
+    private boolean isWriteDue(Write write, MergeResult merge) {
+        PositionState position = write.position();
+        String source = write.checkpoint().getSite();
+        long advance = write.local().offset() - position.getCommittedOffset();
+        boolean retired = merge.getKind() == CheckpointVersion.Kind.RETIRED;
+        // Following the log start would keep a retired offset from expiring.
+        boolean followsLogStart = retired && write.local().kind() == LocalPosition.Kind.RAISED && advance >= 0;
+        boolean unchanged = advance == 0
+                && position.getMetadataHash() == write.checkpoint().metadata().hashCode()
+                && (retired || !position.isRefreshDue());
+        boolean outdated = advance < 0
+                && position.hasOutdatedCheckpoints()
                 && write.local().kind() == LocalPosition.Kind.EXACT
-                && write.local().offset() < position.committedOffset) {
+                && !merge.isIndependent()
+                && Objects.requireNonNullElse(position.getLineage(), Lineage.ROOT)
+                        .includes(write.lineage());
+        if (position.hasOwnCommit() && source.equals(state.getScope().site())) {
+            state.setLineage(position, write.lineage());
+            summary.setState(position, TranslationState.LOCAL, source, merge);
+        } else if (position.isImported() && (followsLogStart || (position.isRewindCheckpointLost() && advance > 0))) {
+            summary.setState(position, TranslationState.NONE, "", merge);
+        } else if (position.isImported() && (unchanged || outdated)) {
             confirmWrite(write);
-            return null;
+        } else if (!position.isStored()) {
+            summary.setState(position, TranslationState.PENDING, source, merge);
+        } else {
+            return true;
         }
-        if (!position.isStored()) {
-            summary.setState(
-                    position, TranslationState.PENDING, write.checkpoint().getSite(), selection);
-            return null;
-        }
-        return write;
-    }
-
-    /** Compares in local offsets, because origin offsets of different incarnations or leader epochs have no order. */
-    private @Nullable Write findLowestTranslation(PositionState position, MergeResult selection) {
-        if (position.earlierPendingCheckpoint != null
-                && !selection.winners().contains(position.earlierPendingCheckpoint.version())) {
-            position.earlierPendingCheckpoint = null;
-        }
-        Write lowest = null;
-        for (CheckpointVersion winner : selection.winners()) {
-            Checkpoint checkpoint = Objects.requireNonNull(position.findCheckpoint(winner.site()));
-            Write write = translateCheckpoint(position, checkpoint);
-            if (write == null) {
-                return null;
-            }
-            if (lowest == null || POSITION_ORDER.compare(write, lowest) < 0) {
-                lowest = write;
-            }
-        }
-        return lowest;
-    }
-
-    /** Translates {@code latest} or, while that is pending, an earlier checkpoint of its generation. */
-    private @Nullable Write translateCheckpoint(PositionState position, Checkpoint latest) {
-        Checkpoint earlier = position.earlierPendingCheckpoint;
-        Write write = createWrite(position, latest);
-        if (earlier != null && earlier.version().equals(latest.version())) {
-            if (write != null) {
-                position.earlierPendingCheckpoint = null;
-                return write;
-            }
-            write = createWrite(position, earlier);
-            position.earlierPendingCheckpoint = write == null ? earlier : latest;
-        } else if (write == null) {
-            position.earlierPendingCheckpoint = latest;
-        }
-        return write;
-    }
-
-    private @Nullable Write createWrite(PositionState position, Checkpoint checkpoint) {
-        LocalPosition local = offsets.toLocal(position.partition, checkpoint.position());
-        position.clamped = local != null && local.kind() == LocalPosition.Kind.CLAMPED;
-        if (local == null || position.clamped) {
-            state.suspendPosition(position);
-        }
-        return local == null ? null : new Write(position, checkpoint, local, position.recordOffset);
+        return false;
     }
 
     private static TranslationState toState(LocalPosition local) {

@@ -14,9 +14,9 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Merges received checkpoints, and holds the latest of each position and site while it cannot be merged.
  *
- * <p>A new generation is merged only after the tail has read a marker that was requested after its arrival. A commit
- * that is read late thus never supersedes a generation that arrived after it was made. An advance within a known
- * generation does not affect the order of commits and needs no marker. Nor does a first checkpoint of a group that has
+ * <p>A new version is merged only after the tail has read a marker that was requested after its arrival. A commit
+ * that is read late thus never supersedes a version that arrived after it was made. An advance within a known
+ * version does not affect the order of commits and needs no marker. Nor does a first checkpoint of a group that has
  * never run at this site: a consumer that finds no position skips records.
  */
 public final class CheckpointInbox {
@@ -38,30 +38,36 @@ public final class CheckpointInbox {
     }
 
     public void addCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
-        PositionState position = state.getOrCreatePosition(groupName, partition);
-        if (position.unmergedCheckpointCount == 0 && (isAdvance(position, checkpoint) || isUnknown(position))) {
+        PositionState position = state.findOrCreatePosition(groupName, partition);
+        if (position == null) {
+            return;
+        }
+        if (position.getUnmergedCheckpointCount() == 0 && (isAdvance(position, checkpoint) || isUnknown(position))) {
             mergeCheckpoint(position, checkpoint);
         } else if (received.put(new Key(position, checkpoint.getSite()), checkpoint) == null) {
-            position.unmergedCheckpointCount++;
+            position.addUnmergedCheckpoints(1);
         }
     }
 
     /** Adds a checkpoint that another site than its source has sent. It always waits for a marker. */
     public void addRelayedCheckpoint(String groupName, TopicPartition partition, Checkpoint checkpoint) {
-        PositionState position = state.getOrCreatePosition(groupName, partition);
+        PositionState position = state.findOrCreatePosition(groupName, partition);
+        if (position == null) {
+            return;
+        }
         if (CheckpointRelay.isNewer(state.getScope(), position, checkpoint)) {
             relayed.add(new Relayed(position, checkpoint));
         }
     }
 
-    /** Queues the new generations for the next marker, and merges the advances that arrived behind them. */
-    public void queueGenerations() {
+    /** Queues the new versions for the next marker, and merges the advances that arrived behind them. */
+    public void queueVersions() {
         received.forEach((key, checkpoint) -> {
             if (isAdvance(key.position(), checkpoint)) {
-                key.position().unmergedCheckpointCount--;
+                key.position().addUnmergedCheckpoints(-1);
                 mergeCheckpoint(key.position(), checkpoint);
             } else if (awaitingMarker.put(key, checkpoint) != null) {
-                key.position().unmergedCheckpointCount--;
+                key.position().addUnmergedCheckpoints(-1);
             }
         });
         received = new LinkedHashMap<>();
@@ -79,17 +85,23 @@ public final class CheckpointInbox {
         return !awaitingMarker.isEmpty() || !relayedAwaitingMarker.isEmpty();
     }
 
-    /** Merges the queued generations. The caller has read a marker that it requested after {@link #queueGenerations}. */
-    public void mergeGenerations() {
+    /** Merges the queued versions. The caller has read a marker that it requested after {@link #queueVersions}. */
+    public void mergeVersions() {
         awaitingMarker.forEach((key, checkpoint) -> {
-            key.position().unmergedCheckpointCount--;
+            key.position().addUnmergedCheckpoints(-1);
             // The sweep may have removed the position since the checkpoint arrived.
-            mergeCheckpoint(state.getOrCreatePosition(key.position().group.name, key.position().partition), checkpoint);
+            PositionState position = state.findOrCreatePosition(key.position().group.name, key.position().partition);
+            if (position != null) {
+                mergeCheckpoint(position, checkpoint);
+            }
         });
         awaitingMarker = new LinkedHashMap<>();
         for (Relayed entry : ShardState.drainQueue(relayedAwaitingMarker)) {
-            PositionState position = state.getOrCreatePosition(entry.position().group.name, entry.position().partition);
-            CheckpointRelay.mergeRelayedCheckpoint(state, position, entry.checkpoint());
+            PositionState position =
+                    state.findOrCreatePosition(entry.position().group.name, entry.position().partition);
+            if (position != null) {
+                CheckpointRelay.mergeRelayedCheckpoint(state, position, entry.checkpoint());
+            }
         }
     }
 
@@ -105,7 +117,7 @@ public final class CheckpointInbox {
 
     private static boolean isUnknown(PositionState position) {
         return !position.hasCheckpoints()
-                && position.recordOffset == PositionState.NO_OFFSET
+                && position.getRecordOffset() == PositionState.NO_OFFSET
                 && !position.group.hasLocalClients();
     }
 }

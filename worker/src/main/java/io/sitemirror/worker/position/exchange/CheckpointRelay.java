@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position.exchange;
 
-import io.sitemirror.worker.position.PositionShard;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.state.MirrorScope;
@@ -19,8 +18,8 @@ public final class CheckpointRelay {
     private CheckpointRelay() {}
 
     /** Returns the dark site of which {@code shard} may have later checkpoints than a target, or null. */
-    public static @Nullable String findForwardedSite(PositionShard shard, String targetSite, long targetSilenceMs) {
-        String darkSite = shard.planner.getConfirmedDarkSite();
+    public static @Nullable String findForwardedSite(ExchangeShard shard, String targetSite, long targetSilenceMs) {
+        String darkSite = shard.getDarkSite();
         if (darkSite == null || darkSite.equals(targetSite) || targetSilenceMs <= MAX_SILENCE_DIFFERENCE_MS) {
             return null;
         }
@@ -33,7 +32,7 @@ public final class CheckpointRelay {
         Checkpoint checkpoint = source == null ? null : position.findCheckpoint(source);
         return checkpoint != null
                         && checkpoint.version().kind() != CheckpointVersion.Kind.RETIRED
-                        && position.selectGenerations().includesSite(checkpoint.getSite())
+                        && position.mergeVersions().includesSite(checkpoint.getSite())
                 ? checkpoint
                 : null;
     }
@@ -42,16 +41,17 @@ public final class CheckpointRelay {
     public static boolean isNewer(MirrorScope scope, PositionState position, Checkpoint relayed) {
         String source = relayed.getSite();
         if (!scope.configuredSites().contains(source)
-                || (source.equals(scope.site()) && (position.hasOwnCommit() || position.unconvertedCommit != null))) {
+                || (source.equals(scope.site())
+                        && (position.hasOwnCommit() || position.getUnconvertedCommit() != null))) {
             return false;
         }
         Checkpoint known = position.findCheckpoint(source);
         return known == null
-                || relayed.version().supersedes(known.version())
-                || (relayed.version().equals(known.version())
-                        && relayed.position().topicId().equals(known.position().topicId())
-                        && relayed.position().leaderEpoch() >= known.position().leaderEpoch()
-                        && relayed.position().offset() > known.position().offset());
+                || relayed.version().getRun() > known.version().getRun()
+                || (relayed.version().getRun() == known.version().getRun()
+                        && relayed.version().kind() == known.version().kind()
+                        && relayed.isAtOrAfter(known)
+                        && !known.isAtOrAfter(relayed));
     }
 
     /** Merges {@code relayed} unless it is outdated. A regained checkpoint of this site is exported again. */

@@ -41,6 +41,6 @@ public final class ExportBatcher {
 
     private static boolean isConverting(GroupState group) {
         return group.positions.values().stream()
-                .anyMatch(position -> position.waiting && position.unconvertedCommit != null);
+                .anyMatch(position -> position.isWaiting() && position.getUnconvertedCommit() != null);
     }
 }

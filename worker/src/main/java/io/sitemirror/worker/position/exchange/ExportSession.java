@@ -7,7 +7,6 @@ import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
-import io.sitemirror.worker.position.PositionShard;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
@@ -44,8 +43,8 @@ public final class ExportSession implements ConnectionHandler {
     private static final int MIN_TABLE_SIZE_FOR_RESET = 100_000;
     private static final int MAX_SHARD_COUNT = 1 << 16;
 
-    private final Map<PositionShard, Set<PositionState>> unsentPositions = new LinkedHashMap<>();
-    private final Map<PositionShard, String> forwardedSites = new HashMap<>();
+    private final Map<ExchangeShard, Set<PositionState>> unsentPositions = new LinkedHashMap<>();
+    private final Map<ExchangeShard, String> forwardedSites = new HashMap<>();
     private final Connection connection;
     private final Scheduler clock;
     private final Runnable onSubscribed;
@@ -97,7 +96,7 @@ public final class ExportSession implements ConnectionHandler {
     }
 
     /** Queues {@code changedPositions}, or all positions if {@code shard} is new to this session. */
-    public void queueChanges(PositionShard shard, List<PositionState> changedPositions) {
+    public void queueChanges(ExchangeShard shard, List<PositionState> changedPositions) {
         if (unsentPositions.containsKey(shard)) {
             updateForwardedSite(shard);
             queuePositions(
@@ -105,7 +104,7 @@ public final class ExportSession implements ConnectionHandler {
                     changedPositions.stream()
                             .filter(position -> isTargeted(position.group, targetShards))
                             .toList());
-        } else if (sourceShards.get(shard.id.index())) {
+        } else if (sourceShards.get(shard.getId().index())) {
             unsentPositions.put(shard, new LinkedHashSet<>());
             queueSnapshot(shard, targetShards);
         }
@@ -125,9 +124,9 @@ public final class ExportSession implements ConnectionHandler {
         resetObsoleteTables();
         BitSet completeShards = new BitSet();
         long completeNanos = nowNanos;
-        for (PositionShard shard : List.copyOf(unsentPositions.keySet())) {
+        for (ExchangeShard shard : List.copyOf(unsentPositions.keySet())) {
             if (shard.getCaughtUpNanos() > nowNanos - MAX_TAIL_LAG_NANOS && encodePositions(shard)) {
-                completeShards.set(shard.id.index());
+                completeShards.set(shard.getId().index());
                 completeNanos = Math.min(completeNanos, shard.getCaughtUpNanos());
             }
         }
@@ -152,21 +151,23 @@ public final class ExportSession implements ConnectionHandler {
         targetShardCount = shards.getTargetShardCount();
         targetShards = BitSet.valueOf(shards.getTargetShards().toByteArray());
         sourceShards = BitSet.valueOf(shards.getSourceShards().toByteArray());
-        unsentPositions.keySet().removeIf(shard -> !sourceShards.get(shard.id.index()));
+        unsentPositions
+                .keySet()
+                .removeIf(shard -> !sourceShards.get(shard.getId().index()));
         unsentPositions.keySet().forEach(shard -> queueSnapshot(shard, addedTargets));
     }
 
-    private void updateForwardedSite(PositionShard shard) {
+    private void updateForwardedSite(ExchangeShard shard) {
         String site = CheckpointRelay.findForwardedSite(shard, connection.getPeerSite(), targetSilenceMs);
-        if (shard.planner.getConfirmedDarkSite() == null) {
+        if (shard.getDarkSite() == null) {
             forwardedSites.remove(shard);
         } else if (site != null && !site.equals(forwardedSites.put(shard, site))) {
             queueSnapshot(shard, targetShards);
         }
     }
 
-    private void queueSnapshot(PositionShard shard, BitSet targets) {
-        for (GroupState group : shard.state.groups.values()) {
+    private void queueSnapshot(ExchangeShard shard, BitSet targets) {
+        for (GroupState group : shard.getState().groups.values()) {
             if (isTargeted(group, targets)) {
                 queuePositions(shard, group.positions.values());
             }
@@ -177,19 +178,19 @@ public final class ExportSession implements ConnectionHandler {
         return targets.get(ClampedPosition.getGroupPartition(group.name, targetShardCount));
     }
 
-    private void queuePositions(PositionShard shard, Collection<PositionState> positions) {
+    private void queuePositions(ExchangeShard shard, Collection<PositionState> positions) {
         Set<PositionState> queue = Objects.requireNonNull(unsentPositions.get(shard));
         boolean relays = returnedSite != null || forwardedSites.containsKey(shard);
         for (PositionState position : positions) {
-            if (relays || position.findCheckpoint(shard.state.getScope().site()) != null) {
+            if (relays || position.findCheckpoint(shard.getState().getScope().site()) != null) {
                 queue.add(position);
             }
         }
     }
 
     /** Returns whether the shard's queue was emptied. The shard then becomes the last in order, so that none starves. */
-    private boolean encodePositions(PositionShard shard) {
-        MirrorScope scope = shard.state.getScope();
+    private boolean encodePositions(ExchangeShard shard) {
+        MirrorScope scope = shard.getState().getScope();
         String forwardedSite = forwardedSites.get(shard);
         Set<PositionState> queue = Objects.requireNonNull(unsentPositions.get(shard));
         for (Iterator<PositionState> positions = queue.iterator(); positions.hasNext(); positions.remove()) {
@@ -202,7 +203,7 @@ public final class ExportSession implements ConnectionHandler {
             if (origin == null || !position.group.included) {
                 continue;
             }
-            if (checkpoint != null && position.unstoredGenerationCount == 0 && !position.localCheckpointOutdated) {
+            if (checkpoint != null && position.isExportable()) {
                 encoder.addCheckpoint(position.group.name, origin, checkpoint);
             }
             encodeRelayedCheckpoint(position, origin, returnedSite);
@@ -220,11 +221,11 @@ public final class ExportSession implements ConnectionHandler {
         }
     }
 
-    /** Starts new tables once most entries belong to deleted positions and past generations. */
+    /** Starts new tables once most entries belong to deleted positions and past versions. */
     private void resetObsoleteTables() {
         if (encoder.getTableSize() > tableSizeLimit) {
             int positionCount = unsentPositions.keySet().stream()
-                    .flatMap(shard -> shard.state.groups.values().stream())
+                    .flatMap(shard -> shard.getState().groups.values().stream())
                     .mapToInt(group -> group.positions.size())
                     .sum();
             tableSizeLimit = MIN_TABLE_SIZE_FOR_RESET + 2 * positionCount;

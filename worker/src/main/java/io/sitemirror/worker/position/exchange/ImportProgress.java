@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.exchange;
 
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * time before which all of that site's commits have reached one stage of a shard.
  */
 public final class ImportProgress {
+    /** Exceeds the time between two sites' first or last checkpoints when this site itself starts or is cut off. */
+    private static final long DARK_SITE_CONFIRMATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private Map<String, Long> received = Map.of();
     private Map<String, Long> awaitingMarker = Map.of();
     private Map<String, Long> merged = Map.of();
@@ -19,6 +23,21 @@ public final class ImportProgress {
 
     /** The evaluation count at which everything in {@link #queued} is planned. */
     private long queueEndCount;
+
+    private @Nullable String darkSite;
+    private long darkSinceNanos;
+
+    /** Sets the only site from which no checkpoints arrive. */
+    public void setDarkSite(@Nullable String site, long nowNanos) {
+        if (!Objects.equals(site, darkSite)) {
+            darkSite = site;
+            darkSinceNanos = nowNanos;
+        }
+    }
+
+    public @Nullable String getConfirmedDarkSite(long nowNanos) {
+        return nowNanos - darkSinceNanos >= DARK_SITE_CONFIRMATION_NANOS ? darkSite : null;
+    }
 
     public void setReceived(Map<String, Long> nanosBySource) {
         received = nanosBySource;

@@ -9,7 +9,6 @@ import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.ReconnectingConnection;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
-import io.sitemirror.worker.position.PositionShard;
 import io.sitemirror.worker.position.wire.CheckpointDecoder;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.CheckpointRequest;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SiteImporter {
     /** All commits before {@code completeNanos} have arrived for the local shards in {@code targets}. */
-    private record Coverage(Map<Integer, PositionShard> targets, long completeNanos) {}
+    private record Coverage(Map<Integer, ExchangeShard> targets, long completeNanos) {}
 
     private final Map<WorkerInfo, Session> sessions = new LinkedHashMap<>();
     private final Map<Integer, Coverage> coverageBySourceShard = new HashMap<>();
@@ -43,8 +42,8 @@ public final class SiteImporter {
     private final String localSite;
     private final String sourceSite;
     private List<WorkerInfo> owners = List.of();
-    private List<PositionShard> shards = List.of();
-    private Map<Integer, PositionShard> targets = Map.of();
+    private List<? extends ExchangeShard> shards = List.of();
+    private Map<Integer, ExchangeShard> targets = Map.of();
     private int targetShardCount = 1;
 
     public SiteImporter(Transport transport, Scheduler scheduler, String localSite, String sourceSite) {
@@ -59,10 +58,10 @@ public final class SiteImporter {
      *
      * @param newOwners the source's position owners
      */
-    public void setEndpoints(List<WorkerInfo> newOwners, List<PositionShard> assignedShards) {
-        Map<Integer, PositionShard> newTargets = assignedShards.stream()
-                .filter(PositionShard::isRunning)
-                .collect(Collectors.toMap(shard -> shard.id.index(), shard -> shard));
+    public void setEndpoints(List<WorkerInfo> newOwners, List<? extends ExchangeShard> assignedShards) {
+        Map<Integer, ExchangeShard> newTargets = assignedShards.stream()
+                .filter(ExchangeShard::isRunning)
+                .collect(Collectors.toMap(shard -> shard.getId().index(), shard -> shard));
         if (owners.equals(newOwners) && shards.equals(assignedShards) && targets.equals(newTargets)) {
             return;
         }
@@ -75,11 +74,11 @@ public final class SiteImporter {
                 sessions.remove(session.worker);
             }
         }
-        for (PositionShard shard : shards) {
-            targetShardCount = shard.id.count();
+        for (ExchangeShard shard : shards) {
+            targetShardCount = shard.getId().count();
             getSourceShards(shard).forEach(index -> sessions.computeIfAbsent(owners.get(index), Session::new));
         }
-        Map<Integer, PositionShard> retainedTargets = new HashMap<>(targets);
+        Map<Integer, ExchangeShard> retainedTargets = new HashMap<>(targets);
         if (retainedTargets.entrySet().retainAll(newTargets.entrySet()) && !retainedTargets.equals(newTargets)) {
             // A reloaded shard has lost what it received, and gets the full state only if it was unsubscribed.
             subscribeTargets(retainedTargets);
@@ -89,11 +88,12 @@ public final class SiteImporter {
 
     /** Returns the time before which all commits of the source have reached {@code shard}, or null if there is none. */
     @Nullable
-    public Long getReceivedNanos(PositionShard shard) {
+    public Long getReceivedNanos(ExchangeShard shard) {
         long receivedNanos = Long.MAX_VALUE;
         for (int index : getSourceShards(shard).toArray()) {
             Coverage coverage = coverageBySourceShard.get(index);
-            if (coverage == null || !shard.equals(coverage.targets().get(shard.id.index()))) {
+            if (coverage == null
+                    || !shard.equals(coverage.targets().get(shard.getId().index()))) {
                 return null;
             }
             receivedNanos = Math.min(receivedNanos, coverage.completeNanos());
@@ -105,14 +105,16 @@ public final class SiteImporter {
         setEndpoints(List.of(), List.of());
     }
 
-    private void subscribeTargets(Map<Integer, PositionShard> newTargets) {
+    private void subscribeTargets(Map<Integer, ExchangeShard> newTargets) {
         targets = newTargets;
         sessions.values().forEach(Session::sendSubscription);
     }
 
     /** Returns the source's shards that can hold groups of {@code shard}. With equal shard counts, a group has the same shard at both sites. */
-    private IntStream getSourceShards(PositionShard shard) {
-        return owners.size() == shard.id.count() ? IntStream.of(shard.id.index()) : IntStream.range(0, owners.size());
+    private IntStream getSourceShards(ExchangeShard shard) {
+        return owners.size() == shard.getId().count()
+                ? IntStream.of(shard.getId().index())
+                : IntStream.range(0, owners.size());
     }
 
     private static ByteString encodeBits(IntStream indexes) {
@@ -125,8 +127,8 @@ public final class SiteImporter {
         private final WorkerInfo worker;
         private final ReconnectingConnection connection;
         private CheckpointDecoder decoder = new CheckpointDecoder(localSite, sourceSite);
-        private Map<Integer, PositionShard> polledTargets = Map.of();
-        private List<PositionShard> servedTargets = List.of();
+        private Map<Integer, ExchangeShard> polledTargets = Map.of();
+        private List<ExchangeShard> servedTargets = List.of();
         private long pollNanos;
 
         Session(WorkerInfo worker) {
@@ -146,12 +148,12 @@ public final class SiteImporter {
             CheckpointUpdate update =
                     CheckpointUpdate.parseFrom(MessageCompression.decompress(ByteBufUtil.getBytes(message)));
             for (CheckpointDecoder.Row row : decoder.decodeUpdate(update)) {
-                PositionShard target = targets.get(ClampedPosition.getGroupPartition(row.group(), targetShardCount));
+                ExchangeShard target = targets.get(ClampedPosition.getGroupPartition(row.group(), targetShardCount));
                 if (target != null && ownsShard(ClampedPosition.getGroupPartition(row.group(), owners.size()))) {
                     if (row.checkpoint().getSite().equals(sourceSite)) {
-                        target.inbox.addCheckpoint(row.group(), row.partition(), row.checkpoint());
+                        target.getInbox().addCheckpoint(row.group(), row.partition(), row.checkpoint());
                     } else {
-                        target.inbox.addRelayedCheckpoint(row.group(), row.partition(), row.checkpoint());
+                        target.getInbox().addRelayedCheckpoint(row.group(), row.partition(), row.checkpoint());
                     }
                 }
             }
@@ -176,17 +178,17 @@ public final class SiteImporter {
             if (!connection.isOpen()) {
                 return;
             }
-            List<PositionShard> previousTargets = servedTargets;
+            List<ExchangeShard> previousTargets = servedTargets;
             servedTargets = targets.values().stream()
                     .filter(shard -> getSourceShards(shard).anyMatch(this::ownsShard))
                     .toList();
             servedTargets.stream()
                     .filter(shard -> !previousTargets.contains(shard))
-                    .forEach(PositionShard::startCatchUp);
+                    .forEach(ExchangeShard::startCatchUp);
             connection.send(CheckpointRequest.newBuilder()
                     .setSubscribe(CheckpointRequest.Shards.newBuilder()
                             .setTargetShardCount(targetShardCount)
-                            .setReturnRequested(targets.values().stream().anyMatch(PositionShard::isReturnPending))
+                            .setReturnRequested(targets.values().stream().anyMatch(ExchangeShard::isReturnPending))
                             .setTargetShards(
                                     encodeBits(targets.keySet().stream().mapToInt(Integer::intValue)))
                             .setSourceShards(
@@ -200,7 +202,7 @@ public final class SiteImporter {
             connection.send(CheckpointRequest.newBuilder()
                     .setPoll(true)
                     .setMaxSilenceMs(targets.values().stream()
-                            .mapToLong(PositionShard::getMaxSilenceMs)
+                            .mapToLong(ExchangeShard::getMaxSilenceMs)
                             .max()
                             .orElse(0))
                     .build());

@@ -84,8 +84,8 @@ public final class OffsetsTail {
                                 record.timestamp(),
                                 historical ? record.timestamp() : clock.getCurrentTimeMillis()));
             } else if (content instanceof GroupRecord.OffsetRemoval removal) {
-                PositionState position = state.getOrCreatePosition(removal.group(), removal.partition());
-                if (advanceRecordOffset(position, record.offset())) {
+                PositionState position = state.findOrCreatePosition(removal.group(), removal.partition());
+                if (position != null && position.advanceRecordOffset(record.offset())) {
                     removeOffset(position, record.offset());
                 }
             } else if (content instanceof GroupRecord.SubscriptionChange change) {
@@ -119,7 +119,10 @@ public final class OffsetsTail {
     }
 
     private void changeSubscription(GroupRecord.SubscriptionChange change, int leaderEpoch) {
-        GroupState group = state.getOrCreateGroup(change.group());
+        GroupState group = state.findOrCreateGroup(change.group());
+        if (group == null) {
+            return;
+        }
         Set<String> previousTopics = group.getSubscribedTopics();
         group.leaderEpoch = leaderEpoch;
         state.applySubscription(group, change.key(), change.subscription());
@@ -128,15 +131,18 @@ public final class OffsetsTail {
             group.positions.values().stream()
                     .filter(position -> previousTopics.contains(position.partition.topic()))
                     .forEach(position -> {
-                        position.history.recordDeparture();
+                        position.getHistory().recordDeparture();
                         state.requestStore(position);
                     });
         }
     }
 
     private void addCommit(LogBatch batch, LoggedCommit logged) {
-        PositionState position = state.getOrCreatePosition(
+        PositionState position = state.findOrCreatePosition(
                 logged.commit().group(), logged.commit().partition());
+        if (position == null) {
+            return;
+        }
         boolean translation = isTranslator(batch.producerId());
         if (!translation) {
             position.group.leaderEpoch = batch.leaderEpoch();
@@ -148,7 +154,7 @@ public final class OffsetsTail {
         OpenTransaction transaction = openTransactions.computeIfAbsent(
                 batch.producerId(), unused -> new OpenTransaction(batch.baseOffset(), new LinkedHashMap<>()));
         if (transaction.commits().put(position, logged) == null && !translation) {
-            position.openCommitCount++;
+            position.addOpenCommits(1);
         }
     }
 
@@ -159,7 +165,7 @@ public final class OffsetsTail {
         }
         transaction.commits().forEach((position, logged) -> {
             if (!isTranslator(producerId)) {
-                position.openCommitCount--;
+                position.addOpenCommits(-1);
             }
             if (committed) {
                 applyCommit(position, logged, isTranslator(producerId), markerOffset);
@@ -168,7 +174,7 @@ public final class OffsetsTail {
     }
 
     private void applyCommit(PositionState position, LoggedCommit logged, boolean translation, long effectiveOffset) {
-        if (!advanceRecordOffset(position, logged.recordOffset())) {
+        if (!position.advanceRecordOffset(logged.recordOffset())) {
             return;
         }
         GroupRecord.OffsetCommit commit = logged.commit();
@@ -177,16 +183,21 @@ public final class OffsetsTail {
             removeOffset(position, effectiveOffset);
         } else if (effectiveOffset < knownEndOffset) {
             // A truncation can expose a commit from before a rewind. It is replaced like an outdated translation.
-            boolean replaceable = translation || commit.offset() > position.history.getOffset();
+            boolean replaceable =
+                    translation || commit.offset() > position.getHistory().getOffset();
             state.setCommittedOffset(position, commit.offset(), commit.metadata(), replaceable);
         } else if (translation) {
-            position.checkpointsOutdated |= replaying;
             // A rewind is stored before its translation, unless the state topic lost its tail.
-            position.rewindCheckpointLost |=
-                    replaying && logged.recordOffset() >= knownEndOffset && commit.offset() < position.committedOffset;
-            state.applyTranslation(position, commit);
+            state.applyTranslation(
+                    position,
+                    commit,
+                    replaying,
+                    replaying
+                            && logged.recordOffset() >= knownEndOffset
+                            && commit.offset() < position.getCommittedOffset());
         } else {
-            commitApplier.applyCommit(position, commit, logged.timestampMs(), logged.timeMs());
+            commitApplier.applyCommit(
+                    position, commit, effectiveOffset != logged.recordOffset(), logged.timestampMs(), logged.timeMs());
         }
     }
 
@@ -200,11 +211,5 @@ public final class OffsetsTail {
         } else {
             state.applyRemoval(position);
         }
-    }
-
-    private static boolean advanceRecordOffset(PositionState position, long recordOffset) {
-        boolean isNewer = recordOffset > position.recordOffset;
-        position.recordOffset = Math.max(position.recordOffset, recordOffset);
-        return isNewer;
     }
 }

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +40,12 @@ public final class ShardReader {
 
     private final ShardSession session;
     private final ShardClaim claim;
-    private final OffsetsTail tail;
-    private final LogCursor cursor;
+    private final ShardState state;
     private final Listener listener;
+    private OffsetsTail tail;
+    private LogCursor cursor;
+    private long knownEndOffset;
+    private boolean readsWholeLog;
     private LogPosition readPosition;
     private boolean replayed;
 
@@ -50,15 +54,12 @@ public final class ShardReader {
         this.session = session;
         this.claim = claim;
         this.listener = listener;
-        tail = new OffsetsTail(
-                state,
-                session.getContext().scheduler(),
-                claim::isTranslator,
-                this::takeControlRecord,
-                progress.getReadOffset());
+        this.state = state;
         readPosition = LogPosition.ofOffset(progress.getResumeOffset());
-        cursor = session.openCursor(
-                session.getShard().getOffsetsPartition(), progress.getResumeOffset(), this::applyChunk);
+        knownEndOffset = progress.getReadOffset();
+        readsWholeLog = progress.getResumeOffset() == 0;
+        tail = createTail();
+        cursor = openCursor();
     }
 
     public LogPosition getReadPosition() {
@@ -89,8 +90,47 @@ public final class ShardReader {
         return tail.getOpenPositions(producerId);
     }
 
+    private OffsetsTail createTail() {
+        return new OffsetsTail(
+                state, session.getContext().scheduler(), claim::isTranslator, this::takeControlRecord, knownEndOffset);
+    }
+
+    private LogCursor openCursor() {
+        return session.openCursor(session.getShard().getOffsetsPartition(), readPosition.offset(), this::applyChunk);
+    }
+
+    /** Returns whether compaction has removed unread records before or in {@code batch}. */
+    private boolean hasCompactedRecords(LogBatch batch) {
+        long expectedOffset = Math.max(readPosition.offset(), knownEndOffset);
+        return batch.baseOffset() > expectedOffset
+                || (!replayed
+                        && !batch.isMarker()
+                        && batch.baseOffset() == expectedOffset
+                        && batch.readRecords().size() <= batch.lastOffset() - expectedOffset);
+    }
+
+    /** A removed record may have been a tombstone, whose effect only the absence of its key in the whole log reveals. */
+    private void rereadLog() {
+        if (replayed) {
+            session.fail(new KafkaException("Compaction removed unread records after offset " + readPosition.offset()));
+            return;
+        }
+        cursor.cancel();
+        state.discardBrokerState();
+        openTranslations.clear();
+        knownEndOffset = Math.max(knownEndOffset, readPosition.offset());
+        readsWholeLog = true;
+        readPosition = LogPosition.ofOffset(0);
+        tail = createTail();
+        cursor = openCursor();
+    }
+
     private void applyChunk(LogChunk chunk) {
         for (LogBatch batch : chunk.batches()) {
+            if ((replayed || !readsWholeLog) && hasCompactedRecords(batch)) {
+                rereadLog();
+                return;
+            }
             readPosition = new LogPosition(batch.leaderEpoch(), batch.lastOffset() + 1);
             applyBatch(batch);
             if (session.isClosed()) {

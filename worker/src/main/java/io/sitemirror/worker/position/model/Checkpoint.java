@@ -12,8 +12,19 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
                 version, new OriginPosition(position.topicId(), position.leaderEpoch(), offset), metadata);
     }
 
+    public Checkpoint withVersion(CheckpointVersion newVersion) {
+        return new Checkpoint(newVersion, position, metadata);
+    }
+
     public Checkpoint toRetired() {
-        return new Checkpoint(version.toRetired(), position, metadata);
+        return withVersion(version.toRetired());
+    }
+
+    /** Returns whether this position has reached that of {@code other} in one history of the origin. */
+    public boolean isAtOrAfter(Checkpoint other) {
+        return position.topicId().equals(other.position.topicId())
+                && position.leaderEpoch() >= other.position.leaderEpoch()
+                && position.offset() >= other.position.offset();
     }
 
     public String getSite() {

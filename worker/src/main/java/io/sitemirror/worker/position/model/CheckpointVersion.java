@@ -2,88 +2,176 @@ package io.sitemirror.worker.position.model;
 
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The causal version of one site's checkpoint. Within a generation the position only advances.
+ * The part of a checkpoint that an advance leaves unchanged.
  *
- * @param counters a version vector: the generation of each site that was known when this one started
- * @param overrideCount how many generations in a row were started by a site that knew of another site's position and
- *     continued from its own instead
+ * @param runs the site's run counter, which increases when the group arrives there or rewinds, and those of the runs
+ *     that it continues. Workers of the first release order checkpoints by this vector
+ * @param passive whether the group is elsewhere: a translation has replaced the commit, or the seed was inferred
+ * @param conflictSites the participants of the conflict that the site has declared
+ * @param legacyOverrideCount null unless a worker of the first release made this version; 2 declares a conflict
  */
-public record CheckpointVersion(String site, Map<String, Long> counters, int overrideCount, Kind kind) {
-    /** The override count at which each of two sites has continued while knowing of the other. */
-    public static final int CONFLICT_OVERRIDE_COUNT = 2;
+public record CheckpointVersion(
+        String site,
+        Kind kind,
+        Lineage lineage,
+        VersionVector runs,
+        boolean passive,
+        Set<String> conflictSites,
+        CommitDetails details,
+        @Nullable Integer legacyOverrideCount) {
+    private static final int CONFLICT_OVERRIDE_COUNT = 2;
 
-    /** In order of precedence among concurrent generations. */
+    /** In order of precedence. */
     public enum Kind {
         COMMIT,
-        /** The start of a subscribed partition that has no commit. */
+        /** The start position of a partition that has no commit. */
         SEED,
         /** The commit expired or was deleted. Other sites keep their translation, but let it expire. */
         RETIRED
     }
 
     /**
-     * Returns a generation that supersedes all of {@code known}. Its counter is at least the time in seconds, so that a
-     * site that lost its state reuses none. Counters of different sites are never compared, so skew is harmless.
+     * Starts a run that continues {@code lineage}. Its counter is at least {@code timeMs} in seconds, so that a site
+     * that lost its state reuses none.
      */
-    public static CheckpointVersion createAfter(
-            List<CheckpointVersion> known, String site, int overrideCount, Kind kind, long timeMs) {
-        Map<String, Long> counters = new HashMap<>();
-        known.forEach(
-                generation -> generation.counters.forEach((name, counter) -> counters.merge(name, counter, Math::max)));
-        counters.put(site, Math.max(counters.getOrDefault(site, 0L) + 1, TimeUnit.MILLISECONDS.toSeconds(timeMs)));
-        return new CheckpointVersion(site, Map.copyOf(counters), overrideCount, kind);
+    public static CheckpointVersion startRun(List<CheckpointVersion> known, String site, Lineage lineage, long timeMs) {
+        VersionVector runs = lineage.rewinds();
+        long counter = Math.max(runs.getCounter(site) + 1, TimeUnit.MILLISECONDS.toSeconds(timeMs));
+        for (CheckpointVersion other : known) {
+            counter = Math.max(counter, other.runs.getCounter(site) + 1);
+            runs = lineage.includes(other.lineage) ? runs.join(other.runs) : runs;
+        }
+        return new CheckpointVersion(
+                site,
+                Kind.COMMIT,
+                lineage,
+                runs.raiseCounter(site, counter),
+                false,
+                Set.of(),
+                CommitDetails.UNKNOWN,
+                null);
     }
 
+    /** Returns a version that supersedes {@code lineage}, but no rewind that it lacks. */
+    public static CheckpointVersion createRewind(
+            List<CheckpointVersion> known, String site, Lineage lineage, long timeMs) {
+        CheckpointVersion run = startRun(known, site, lineage, timeMs);
+        return run.withRewinds(lineage.rewinds().raiseCounter(site, run.getRun()), Set.of());
+    }
+
+    /** Returns a version that supersedes all of {@code known}, and so replaces the conflicts that they declare. */
+    public static CheckpointVersion createAfter(
+            List<CheckpointVersion> known, String site, Set<String> conflictSites, long timeMs) {
+        CheckpointVersion run = startRun(known, site, joinLineages(known), timeMs);
+        return run.withRewinds(run.runs, Set.copyOf(conflictSites));
+    }
+
+    public static Lineage joinLineages(List<CheckpointVersion> versions) {
+        Lineage joined = Lineage.ROOT;
+        for (CheckpointVersion version : versions) {
+            joined = version.lineage.join(joined);
+        }
+        return joined;
+    }
+
+    /** The first release did not tell a move from a rewind, so each of its runs counts as a rewind. */
     public static CheckpointVersion fromProto(CheckpointGeneration message) {
         Kind liveKind = message.getSeed() ? Kind.SEED : Kind.COMMIT;
-        Map<String, Long> counters = new HashMap<>();
-        message.getCountersMap().forEach((name, counter) -> counters.put(name.intern(), counter));
+        VersionVector runs = VersionVector.of(message.getCountersMap());
         return new CheckpointVersion(
                 message.getSite().intern(),
-                Map.copyOf(counters),
-                message.getOverrideCount(),
-                message.getRetired() ? Kind.RETIRED : liveKind);
+                message.getRetired() ? Kind.RETIRED : liveKind,
+                new Lineage(
+                        message.getStartId(), message.hasStartId() ? VersionVector.of(message.getRewindsMap()) : runs),
+                runs,
+                message.getPassive(),
+                Set.copyOf(message.getConflictSitesList()),
+                CommitDetails.fromProto(message),
+                message.hasStartId() ? null : message.getOverrideCount());
     }
 
     public CheckpointGeneration toProto() {
-        return CheckpointGeneration.newBuilder()
+        CheckpointGeneration.Builder message = CheckpointGeneration.newBuilder()
                 .setSite(site)
-                .putAllCounters(new TreeMap<>(counters))
-                .setOverrideCount(overrideCount)
+                .putAllCounters(new TreeMap<>(runs.counters()))
                 .setSeed(kind == Kind.SEED)
                 .setRetired(kind == Kind.RETIRED)
+                .setPassive(passive);
+        details.writeTo(message);
+        if (legacyOverrideCount != null) {
+            return message.setOverrideCount(legacyOverrideCount).build();
+        }
+        return message.setStartId(lineage.startId())
+                .putAllRewinds(new TreeMap<>(lineage.rewinds().counters()))
+                .addAllConflictSites(new TreeSet<>(conflictSites))
+                .setOverrideCount(declaresConflict() ? CONFLICT_OVERRIDE_COUNT : 0)
                 .build();
     }
 
-    public boolean supersedes(CheckpointVersion other) {
-        return includes(other) && !other.includes(this);
+    public long getRun() {
+        return runs.getCounter(site);
     }
 
-    /** Returns whether both descend from a generation of one site, as those of one moving group do. */
-    public boolean sharesAncestor(CheckpointVersion other) {
-        return !Collections.disjoint(counters.keySet(), other.counters.keySet());
+    /** Returns whether the run began with a rewind. */
+    public boolean isRewind() {
+        return lineage.rewinds().getCounter(site) == getRun();
+    }
+
+    public boolean declaresConflict() {
+        return legacyOverrideCount == null ? !conflictSites.isEmpty() : legacyOverrideCount >= CONFLICT_OVERRIDE_COUNT;
+    }
+
+    public boolean supersedes(CheckpointVersion other) {
+        return !(kind == Kind.SEED && other.kind == Kind.COMMIT)
+                && !other.lineage.includes(lineage)
+                && lineage.includes(other.lineage)
+                && !isUnrelated(other);
+    }
+
+    /** Returns whether two consumers each chose their own start, so that neither has read what lies between them. */
+    public boolean isUnrelated(CheckpointVersion other) {
+        if (kind != Kind.COMMIT || other.kind != Kind.COMMIT || passive || other.passive) {
+            return false;
+        }
+        boolean startsDiffer = (lineage.startId() == 0 || other.lineage.startId() == 0)
+                ? !lineage.equals(Lineage.ROOT)
+                        && !other.lineage.equals(Lineage.ROOT)
+                        && Collections.disjoint(
+                                runs.counters().keySet(), other.runs.counters().keySet())
+                : lineage.startId() != other.lineage.startId();
+        return startsDiffer && !replacesRun(other) && !other.replacesRun(this);
+    }
+
+    public CheckpointVersion withKind(Kind newKind, boolean newPassive) {
+        return new CheckpointVersion(
+                site, newKind, lineage, runs, newPassive, conflictSites, details, legacyOverrideCount);
+    }
+
+    public CheckpointVersion withDetails(CommitDetails newDetails) {
+        return newDetails.equals(details)
+                ? this
+                : new CheckpointVersion(
+                        site, kind, lineage, runs, passive, conflictSites, newDetails, legacyOverrideCount);
     }
 
     public CheckpointVersion toRetired() {
-        return new CheckpointVersion(site, counters, overrideCount, Kind.RETIRED);
+        return withKind(Kind.RETIRED, passive);
     }
 
-    /** Returns whether {@code known} has, for each site, the generation that this one knew or a later one. */
-    public boolean hasAllAncestorsIn(List<CheckpointVersion> known) {
-        return counters.entrySet().stream()
-                .allMatch(counter -> known.stream()
-                        .anyMatch(other -> other.site.equals(counter.getKey())
-                                && other.counters.getOrDefault(other.site, 0L) >= counter.getValue()));
+    private CheckpointVersion withRewinds(VersionVector rewinds, Set<String> sites) {
+        return new CheckpointVersion(
+                site, kind, new Lineage(lineage.startId(), rewinds), runs, passive, sites, details, null);
     }
 
-    private boolean includes(CheckpointVersion other) {
-        return counters.getOrDefault(other.site, 0L) >= other.counters.getOrDefault(other.site, 0L);
+    private boolean replacesRun(CheckpointVersion other) {
+        return lineage.rewinds().getCounter(other.site) >= other.getRun();
     }
 }

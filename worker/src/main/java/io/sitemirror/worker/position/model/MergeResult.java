@@ -3,100 +3,64 @@ package io.sitemirror.worker.position.model;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The merge rule: which of the sites' generations of one position are current.
+ * Which of the sites' checkpoints of one position are current. Among the winners, a site takes the furthest of each
+ * lineage and then the lowest of those; in a conflict it takes its own, or else the lowest.
  *
- * @param winners generations of one kind. A site takes the lowest unless {@link #keepsOwnCommit}
- * @param independent whether several sites consume the partition independently, even if an owner is configured
+ * @param winners versions of one kind
+ * @param participants the sites that consume independently, in order, even if an owner is configured
  */
-public record MergeResult(List<CheckpointVersion> winners, boolean independent) {
+public record MergeResult(List<CheckpointVersion> winners, List<String> participants) {
     /**
-     * Selects among at most one generation per site.
+     * Selects among at most one version per site.
      *
      * @param owner the site that the configuration prefers in a conflict
      */
-    public static MergeResult of(List<CheckpointVersion> generations, @Nullable String owner) {
-        if (generations.size() <= 1) {
-            return new MergeResult(generations, false);
+    public static MergeResult of(List<CheckpointVersion> versions, @Nullable String owner) {
+        if (versions.size() <= 1) {
+            return new MergeResult(versions, List.of());
         }
-        List<CheckpointVersion> latest = findLatest(generations);
-        if (latest.stream()
-                .anyMatch(generation -> generation.overrideCount() >= CheckpointVersion.CONFLICT_OVERRIDE_COUNT)) {
-            List<CheckpointVersion> overridden = findOverridden(generations, latest);
-            List<CheckpointVersion> participants = generations.stream()
-                    .filter(generation -> generation.kind() == CheckpointVersion.Kind.COMMIT
-                            && (generation.overrideCount() > 0
-                                    || latest.contains(generation)
-                                    || overridden.contains(generation)))
-                    .toList();
-            List<CheckpointVersion> preferred = participants.stream()
-                    .filter(generation -> generation.site().equals(owner))
-                    .toList();
-            if (!participants.isEmpty()) {
-                return new MergeResult(preferred.isEmpty() ? participants : preferred, participants.size() > 1);
-            }
+        List<CheckpointVersion> latest = findLatest(versions);
+        List<CheckpointVersion> participants = findParticipants(versions, latest);
+        if (participants.size() > 1) {
+            List<String> sites =
+                    participants.stream().map(CheckpointVersion::site).sorted().toList();
+            participants.removeIf(version ->
+                    owner != null && sites.contains(owner) && !version.site().equals(owner));
+            return new MergeResult(participants, sites);
         }
-        CheckpointVersion.Kind kind = Collections.min(latest, Comparator.comparing(CheckpointVersion::kind))
+        if (!participants.isEmpty()) {
+            // The group was deleted at the other participants.
+            return new MergeResult(participants, List.of());
+        }
+        // A replaced commit has no offset that could expire, so it is retired with the commit that replaced it.
+        CheckpointVersion.Kind kind = Collections.min(latest, Comparator.comparing(MergeResult::getRank))
                 .kind();
-        latest.removeIf(generation -> generation.kind() != kind);
-        return new MergeResult(latest, false);
+        if (kind == CheckpointVersion.Kind.SEED
+                && latest.stream().anyMatch(version -> version.kind() == CheckpointVersion.Kind.COMMIT)) {
+            kind = CheckpointVersion.Kind.COMMIT;
+        }
+        CheckpointVersion.Kind winningKind = kind;
+        latest.removeIf(version -> version.kind() != winningKind);
+        if (kind == CheckpointVersion.Kind.SEED && !latest.stream().allMatch(CheckpointVersion::passive)) {
+            latest.removeIf(CheckpointVersion::passive);
+        }
+        latest.sort(Comparator.comparing(CheckpointVersion::passive));
+        return new MergeResult(latest, List.of());
     }
 
-    /**
-     * Returns the generation of a commit at {@code site} that changes the committed offset.
-     *
-     * @param imported whether the replaced offset was a translation
-     * @param rewind whether the replaced offset was higher or absent
-     */
-    public static CheckpointVersion assignGeneration(
-            List<CheckpointVersion> generations,
-            String site,
-            @Nullable String owner,
-            boolean imported,
-            boolean rewind,
-            long timeMs) {
-        CheckpointVersion own = null;
-        for (CheckpointVersion generation : generations) {
-            if (generation.site().equals(site) && generation.kind() == CheckpointVersion.Kind.COMMIT) {
-                own = generation;
-            }
-        }
-        MergeResult selection = of(generations, owner);
-        if (own == null || imported) {
-            int overrideCount = selection.isConflict() ? CheckpointVersion.CONFLICT_OVERRIDE_COUNT : 0;
-            return CheckpointVersion.createAfter(
-                    generations, site, overrideCount, CheckpointVersion.Kind.COMMIT, timeMs);
-        }
-        boolean hasConcurrentGeneration = false;
-        int overrideCount = -1;
-        for (CheckpointVersion other : generations) {
-            if (!other.site().equals(site) && !own.supersedes(other)) {
-                hasConcurrentGeneration = true;
-                if (other.kind() == CheckpointVersion.Kind.COMMIT) {
-                    overrideCount = Math.max(
-                            overrideCount,
-                            Math.min(other.overrideCount() + 1, CheckpointVersion.CONFLICT_OVERRIDE_COUNT));
-                }
-            }
-        }
-        // The sites in a conflict stop superseding each other, so that their commits remain offset deltas.
-        boolean frozen = selection.independent && own.overrideCount() >= CheckpointVersion.CONFLICT_OVERRIDE_COUNT;
-        if (!rewind && (frozen || !hasConcurrentGeneration)) {
-            return own;
-        }
-        return CheckpointVersion.createAfter(
-                generations,
-                site,
-                overrideCount < 0 ? own.overrideCount() : overrideCount,
-                CheckpointVersion.Kind.COMMIT,
-                timeMs);
+    public boolean isIndependent() {
+        return !participants.isEmpty();
     }
 
     public boolean isConflict() {
-        return independent && winners.size() > 1;
+        return isIndependent() && winners.size() > 1;
     }
 
     /** Returns the winners' kind, which is {@code RETIRED} if there are none. */
@@ -115,35 +79,64 @@ public record MergeResult(List<CheckpointVersion> winners, boolean independent) 
         return false;
     }
 
-    /**
-     * Returns whether the commit of {@code site} stays although another winner may be lower. A concurrent generation of
-     * the same moving group may contain a rewind; that of an independent consumer is irrelevant to this site.
-     */
-    public boolean keepsOwnCommit(String site) {
-        for (CheckpointVersion own : winners) {
-            if (own.site().equals(site)) {
-                return independent
-                        || winners.size() == 1
-                        || winners.stream().filter(own::sharesAncestor).count() == 1;
+    /** Returns the winners that determine the offset at {@code site}. */
+    public List<CheckpointVersion> getCandidates(String site) {
+        return isIndependent() && includesSite(site)
+                ? winners.stream().filter(winner -> winner.site().equals(site)).toList()
+                : winners;
+    }
+
+    private static int getRank(CheckpointVersion version) {
+        return switch (version.kind()) {
+            case COMMIT -> version.passive() ? 3 : 0;
+            case SEED -> version.passive() ? 4 : 1;
+            case RETIRED -> version.passive() ? 5 : 2;
+        };
+    }
+
+    private static List<CheckpointVersion> findParticipants(
+            List<CheckpointVersion> versions, List<CheckpointVersion> latest) {
+        Set<String> sites = new HashSet<>();
+        for (CheckpointVersion version : latest) {
+            sites.addAll(version.conflictSites());
+            for (CheckpointVersion other : latest) {
+                if (version.isUnrelated(other)) {
+                    sites.add(other.site());
+                }
+            }
+            if (version.legacyOverrideCount() != null && version.declaresConflict()) {
+                sites.addAll(findLegacyParticipants(versions, latest));
             }
         }
-        return false;
+        List<CheckpointVersion> participants = new ArrayList<>();
+        for (CheckpointVersion version : versions) {
+            if (version.kind() == CheckpointVersion.Kind.COMMIT && sites.contains(version.site())) {
+                participants.add(version);
+            }
+        }
+        return participants;
     }
 
-    /** Returns the direct predecessors of a single {@code latest} generation, if they have arrived. */
-    private static List<CheckpointVersion> findOverridden(
-            List<CheckpointVersion> generations, List<CheckpointVersion> latest) {
-        return latest.size() == 1 && latest.get(0).hasAllAncestorsIn(generations)
-                ? findLatest(generations.stream()
-                        .filter(generation -> !latest.contains(generation))
-                        .toList())
-                : List.of();
+    /** The first release names no participants. They are the overriding versions and their direct predecessors. */
+    private static List<String> findLegacyParticipants(
+            List<CheckpointVersion> versions, List<CheckpointVersion> latest) {
+        List<CheckpointVersion> overridden = latest.size() > 1
+                ? List.of()
+                : findLatest(versions.stream()
+                        .filter(version -> !latest.contains(version))
+                        .toList());
+        return versions.stream()
+                .filter(version -> version.declaresConflict()
+                        || Objects.requireNonNullElse(version.legacyOverrideCount(), 0) > 0
+                        || latest.contains(version)
+                        || overridden.contains(version))
+                .map(CheckpointVersion::site)
+                .toList();
     }
 
-    private static List<CheckpointVersion> findLatest(List<CheckpointVersion> generations) {
-        List<CheckpointVersion> latest = new ArrayList<>(generations);
-        generations.forEach(generation -> latest.removeIf(generation::supersedes));
-        // Only counters that were reused after a loss of state can form a cycle.
-        return latest.isEmpty() ? new ArrayList<>(generations) : latest;
+    private static List<CheckpointVersion> findLatest(List<CheckpointVersion> versions) {
+        List<CheckpointVersion> latest = new ArrayList<>(versions);
+        versions.forEach(version -> latest.removeIf(version::supersedes));
+        return latest;
     }
 }

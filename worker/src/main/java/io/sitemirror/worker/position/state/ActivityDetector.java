@@ -21,18 +21,18 @@ public final class ActivityDetector {
     public boolean isActive(PositionState position) {
         long nowMs = clock.getCurrentTimeMillis();
         return hasMembers(position)
-                || position.openCommitCount > 0
-                || position.history.hasRecentCommit(nowMs)
+                || position.getOpenCommitCount() > 0
+                || position.getHistory().hasRecentCommit(nowMs)
                 || (position.hasOwnCommit()
                         && !isPresumedDead(position.group)
-                        && position.history.isPeriodicCommitExpected(nowMs));
+                        && position.getHistory().isPeriodicCommitExpected(nowMs));
     }
 
     /** An active group still gets a position that it lacks, because a restart without one would skip records. */
     public boolean isProtected(PositionState position, CheckpointVersion.Kind kind) {
-        boolean fillsGap = position.committedOffset == PositionState.NO_OFFSET
-                && kind == CheckpointVersion.Kind.COMMIT
-                && position.openCommitCount == 0;
+        boolean fillsGap = position.getCommittedOffset() == PositionState.NO_OFFSET
+                && kind != CheckpointVersion.Kind.RETIRED
+                && position.getOpenCommitCount() == 0;
         return !fillsGap && isActive(position);
     }
 

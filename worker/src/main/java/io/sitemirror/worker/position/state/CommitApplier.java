@@ -3,11 +3,18 @@ package io.sitemirror.worker.position.state;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.CommitDetails;
+import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.model.VersionVector;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Applies the commits of applications and operators to a {@link ShardState}, and assigns their generations. */
+/** Applies the commits of applications and operators to a {@link ShardState}, and assigns their versions. */
 public final class CommitApplier {
     private final ShardState state;
 
@@ -18,112 +25,189 @@ public final class CommitApplier {
     /**
      * Applies {@code commit}.
      *
-     * @param timestampMs the record's timestamp, so that a successor that replays it derives the same generation
+     * @param timestampMs the record's timestamp, so that a successor that replays it derives the same version
      * @param timeMs when the commit counts as activity
      */
-    public void applyCommit(PositionState position, GroupRecord.OffsetCommit commit, long timestampMs, long timeMs) {
-        if (position.displaced) {
+    public void applyCommit(
+            PositionState position,
+            GroupRecord.OffsetCommit commit,
+            boolean transactional,
+            long timestampMs,
+            long timeMs) {
+        CommitHistory history = position.getHistory();
+        CheckpointVersion own = position.findVersion(state.getScope().site());
+        if (position.isDisplaced()) {
             // The members are alive and have not rebalanced, so they never read the translation.
             state.setUnclamped(position, null);
-            state.setCommittedOffset(position, position.history.getOffset(), commit.metadata(), false);
-            position.displaced = false;
+            state.setCommittedOffset(position, history.getOffset(), commit.metadata(), false);
+            position.setLineage(own == null ? Lineage.ROOT : own.lineage());
+            position.clearDisplacement();
         }
-        boolean historyChanged = commit.offset() != position.history.getOffset();
-        boolean conflict = recordHistory(position, commit.offset(), timeMs);
-        if (commit.offset() == position.committedOffset && !isRepetitionExported(position, commit)) {
-            if (position.imported) {
-                position.translationRepeated = true;
-                state.positionsToTranslate.add(position);
-            }
+        boolean historyChanged = commit.offset() != history.getOffset();
+        boolean running =
+                position.isSubscribed() || history.hasRecentCommit(timeMs) || history.isPeriodicCommitExpected(timeMs);
+        // A reset to a higher offset is a rewind too, if the translation that it replaces was clamped or stale.
+        boolean reset = commit.leaderEpoch() < 0
+                && !transactional
+                && (!running || (!position.isSubscribed() && history.hasLeaderEpoch()))
+                && commit.offset() != position.getCommittedOffset();
+        boolean disregarded = recordHistory(position, commit, timeMs);
+        if (commit.offset() == position.getCommittedOffset() && !isRepetitionExported(position, commit)) {
             if (historyChanged || isActivityStored(position)) {
-
                 state.requestStore(position);
             }
             return;
         }
-        if (position.committedOffset == PositionState.NO_OFFSET) {
+        boolean absent = position.getCommittedOffset() == PositionState.NO_OFFSET;
+        if (absent) {
             state.groupsToSeed.add(position.group);
         }
-        boolean rewind =
-                position.committedOffset == PositionState.NO_OFFSET || commit.offset() < position.committedOffset;
-        CheckpointVersion generation =
-                state.internGeneration(assignGeneration(position, rewind, conflict, timestampMs));
-        if (rewind || commit.leaderEpoch() < 0) {
-            // A reset has no leader epoch. One to a higher offset still rewinds a group whose position is clamped.
+        // An absent offset that has a lineage was compacted, possibly together with an unread rewind.
+        boolean rewind = (absent || reset || commit.offset() < position.getCommittedOffset()) && !isUnadopted(position);
+        CheckpointVersion version = assignVersion(position, own, rewind, disregarded, timestampMs);
+        CommitDetails details = version.details();
+        List<String> patterns = position.group.getTopicsToSeed().contains(position.partition.topic())
+                ? position.group.getPatterns()
+                : details.patterns();
+        version =
+                state.internVersion(version.withDetails(new CommitDetails(patterns, details.exact(), details.gaps())));
+        if (rewind || (commit.leaderEpoch() < 0 && commit.offset() != position.getCommittedOffset())) {
             state.setUnclamped(position, null);
         }
-        if (rewind) {
-            position.earlierUnconvertedCommit = null;
-        } else if (position.earlierUnconvertedCommit == null) {
-            position.earlierUnconvertedCommit = position.unconvertedCommit;
-        }
         String metadata = commit.metadata().length() > Checkpoint.MAX_METADATA_LENGTH ? "" : commit.metadata();
-        position.unconvertedCommit =
-                new PositionState.LocalCommit(generation, commit.offset(), commit.leaderEpoch(), metadata);
+        position.addCommit(
+                new PositionState.LocalCommit(version, commit.offset(), commit.leaderEpoch(), metadata, timestampMs),
+                rewind);
         state.setCommittedOffset(position, commit.offset(), commit.metadata(), false);
     }
 
     /** A successor does not replay an unchanged commit, and would find an {@code assign()} consumer inactive. */
     private static boolean isActivityStored(PositionState position) {
         return !position.isSubscribed()
-                && (position.history.hasSlowInterval() || position.translationState == TranslationState.ACTIVE);
+                && (position.getHistory().hasSlowInterval()
+                        || position.getTranslationState() == TranslationState.ACTIVE);
     }
 
-    /** Records the commit of {@code offset}, and returns whether it shows that this site consumes independently. */
-    private boolean recordHistory(PositionState position, long offset, long timeMs) {
-        CommitHistory history = position.history;
-        boolean advances = history.getOffset() != PositionState.NO_OFFSET && offset > history.getOffset();
-        boolean sameConsumer = position.imported
-                ? offset >= history.getOffset() && offset < position.committedOffset
-                : position.isSubscribed()
-                        || history.hasRecentCommit(timeMs)
-                        || history.isPeriodicCommitExpected(timeMs);
-        boolean conflict = sameConsumer && advances && isSuperseded(position) && history.recordOverride();
-        if (!sameConsumer) {
-            history.clearOverrides();
-            if (position.imported && (position.committedOffset > history.getOffset() || offset < history.getOffset())) {
+    /** Records {@code commit}, and returns whether it is the second in a row that disregards a translation. */
+    private static boolean recordHistory(PositionState position, GroupRecord.OffsetCommit commit, long timeMs) {
+        CommitHistory history = position.getHistory();
+        long offset = commit.offset();
+        boolean conflict = false;
+        if (position.isImported()) {
+            if (offset >= history.getOffset() && offset < position.getCommittedOffset()) {
+                conflict = history.getOffset() != PositionState.NO_OFFSET
+                        && offset > history.getOffset()
+                        && history.recordDisregardedTranslation();
+            } else if (position.getCommittedOffset() > history.getOffset() || offset < history.getOffset()) {
                 // A group that moves back and forth at regular times has no slow commit interval.
                 history.recordDeparture();
             }
         }
-        history.recordCommit(offset, timeMs, position.isSubscribed());
+        history.recordCommit(commit, timeMs, position.isSubscribed());
         return conflict;
     }
 
-    /** Returns whether another site committed while it knew of this site's generation, and no conflict is known. */
-    private boolean isSuperseded(PositionState position) {
-        MergeResult selection = position.selectGenerations();
-        return selection.getKind() == CheckpointVersion.Kind.COMMIT
-                && !selection.independent()
-                && !selection.includesSite(state.getScope().site());
+    private CheckpointVersion assignVersion(
+            PositionState position,
+            @Nullable CheckpointVersion own,
+            boolean rewind,
+            boolean disregarded,
+            long timestampMs) {
+        String site = state.getScope().site();
+        List<CheckpointVersion> known = position.getVersions();
+        MergeResult merge = position.mergeVersions();
+        Lineage lineage = position.getLineage();
+        boolean continues =
+                own != null && own.kind() == CheckpointVersion.Kind.COMMIT && !position.isImported() && !rewind;
+        if (merge.isConflict() || (merge.isIndependent() && !position.isImported())) {
+            return own != null && continues && own.declaresConflict()
+                    ? own
+                    : declareConflict(position, merge.participants(), timestampMs);
+        }
+        if (merge.winners().stream().anyMatch(CheckpointVersion::declaresConflict) || merge.isIndependent()) {
+            // An owner or a deletion has decided the conflict.
+            return CheckpointVersion.createAfter(known, site, Set.of(), timestampMs);
+        }
+        if (lineage == null) {
+            return startLineage(position, merge, timestampMs);
+        }
+        if (disregarded
+                && merge.winners().stream().anyMatch(winner -> !winner.site().equals(site))) {
+            return declareConflict(
+                    position,
+                    merge.winners().stream()
+                            .filter(winner -> !winner.passive())
+                            .map(CheckpointVersion::site)
+                            .toList(),
+                    timestampMs);
+        }
+        if (rewind) {
+            return CheckpointVersion.createRewind(known, site, lineage, timestampMs);
+        }
+        CheckpointVersion timedOut = continues ? checkOverlap(position, merge, lineage, timestampMs) : null;
+        if (timedOut != null) {
+            state.withholdExport(position);
+            return timedOut;
+        }
+        return own != null && continues && !own.passive() && own.lineage().equals(lineage)
+                ? own
+                : CheckpointVersion.startRun(known, site, lineage, timestampMs);
     }
 
-    private CheckpointVersion assignGeneration(
-            PositionState position, boolean rewind, boolean conflict, long timestampMs) {
-        MirrorScope scope = state.getScope();
-        // Before an adoption, the commit may be another replicator's translation, which must supersede no other site.
-        boolean unadopted = scope.unadoptedCopies().contains(position.partition.topic());
-        List<CheckpointVersion> known = unadopted ? List.of() : position.getGenerations();
-        return conflict && !unadopted
-                ? CheckpointVersion.createAfter(
+    private CheckpointVersion startLineage(PositionState position, MergeResult merge, long timestampMs) {
+        String site = state.getScope().site();
+        List<CheckpointVersion> known = position.getVersions();
+        // Before an adoption, the commit may be another replicator's translation, which continues any lineage.
+        long startId = isUnadopted(position) ? 0 : (timestampMs << Short.SIZE) | (char) site.hashCode();
+        return merge.getKind() == CheckpointVersion.Kind.COMMIT
+                        || known.stream().allMatch(version -> version.kind() == CheckpointVersion.Kind.SEED)
+                ? CheckpointVersion.startRun(known, site, new Lineage(startId, VersionVector.EMPTY), timestampMs)
+                : CheckpointVersion.createRewind(
                         known,
-                        scope.site(),
-                        CheckpointVersion.CONFLICT_OVERRIDE_COUNT,
-                        CheckpointVersion.Kind.COMMIT,
-                        timestampMs)
-                : MergeResult.assignGeneration(
-                        known, scope.site(), position.group.owner, position.imported, rewind, timestampMs);
+                        site,
+                        new Lineage(
+                                startId, CheckpointVersion.joinLineages(known).rewinds()),
+                        timestampMs);
     }
 
-    /**
-     * An unchanged offset is exported if it changes the metadata of this site's own, current commit, or if it confirms a
-     * seed, because the site that made the seed has no offset.
-     */
-    private boolean isRepetitionExported(PositionState position, GroupRecord.OffsetCommit commit) {
-        return position.imported
-                ? position.selectGenerations().getKind() == CheckpointVersion.Kind.SEED
-                : commit.metadata().hashCode() != position.metadataHash
-                        && position.selectGenerations()
-                                .includesSite(state.getScope().site());
+    /** Returns the version of an advance that proves a conflict or overrides a rewind, otherwise null. */
+    private @Nullable CheckpointVersion checkOverlap(
+            PositionState position, MergeResult merge, Lineage lineage, long timestampMs) {
+        boolean lacksRewind = !lineage.includes(CheckpointVersion.joinLineages(merge.winners()));
+        if (!lacksRewind && !position.hasOverlap()) {
+            return null;
+        }
+        long nowMs = state.getCurrentTimeMillis();
+        long maxOverlapMs = state.getScope().groups().maxOverlap().toMillis();
+        Overlap overlap = position.getOrCreateOverlap(nowMs);
+        Set<String> independentSites = new HashSet<>();
+        overlap.recordLocalAdvance(maxOverlapMs, nowMs, independentSites);
+        if (!independentSites.isEmpty()) {
+            return declareConflict(position, independentSites, timestampMs);
+        }
+        if (!lacksRewind || nowMs - overlap.getRemoteChangeMs() < maxOverlapMs) {
+            return null;
+        }
+        position.group.setOverriddenRewind(new GroupState.OverriddenRewind(
+                position.partition, merge.winners().get(0).site(), nowMs));
+        state.groupsToSeed.add(position.group);
+        return CheckpointVersion.createAfter(
+                position.getVersions(), state.getScope().site(), Set.of(), timestampMs);
+    }
+
+    private CheckpointVersion declareConflict(PositionState position, Collection<String> otherSites, long timestampMs) {
+        Set<String> sites = new HashSet<>(otherSites);
+        sites.add(state.getScope().site());
+        return CheckpointVersion.createAfter(
+                position.getVersions(), state.getScope().site(), sites, timestampMs);
+    }
+
+    private boolean isUnadopted(PositionState position) {
+        return state.getScope().unadoptedCopies().contains(position.partition.topic());
+    }
+
+    /** A repeated translation is exported because its source may not have reached every site. */
+    private static boolean isRepetitionExported(PositionState position, GroupRecord.OffsetCommit commit) {
+        return position.isImported() || commit.metadata().hashCode() != position.getMetadataHash();
     }
 }

@@ -1,6 +1,6 @@
 package io.sitemirror.worker.position.state;
 
-import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.proto.StoredPositionBlock;
 
 /**
@@ -15,9 +15,11 @@ public final class CommitHistory {
     private static final long MAX_SLOW_INTERVAL_MS = 3_600_000;
     private static final long MIN_INTERVAL_TOLERANCE_MS = 1_000;
     private static final long INTERVAL_TOLERANCE_DIVISOR = 10;
+    private static final int DISREGARDED_COUNT_FOR_CONFLICT = 2;
 
     private long offset = PositionState.NO_OFFSET;
     private long timeMs;
+    private boolean hasLeaderEpoch;
 
     /** The time between the last two commits if it is a slow interval, otherwise 0. */
     private int slowIntervalMs;
@@ -25,8 +27,8 @@ public final class CommitHistory {
     /** Whether the interval before that was the same, within the tolerance. */
     private boolean periodic;
 
-    /** How many of other sites' generations the consumer has disregarded since it may last have moved. */
-    private int overrideCount;
+    /** How many translations the consumer has disregarded since it may last have moved. */
+    private int disregardedCount;
 
     /** Returns the application's last committed offset, which a translation may have replaced since. */
     public long getOffset() {
@@ -35,6 +37,10 @@ public final class CommitHistory {
 
     public long getTimeMs() {
         return timeMs;
+    }
+
+    boolean hasLeaderEpoch() {
+        return hasLeaderEpoch;
     }
 
     public boolean hasSlowInterval() {
@@ -52,23 +58,24 @@ public final class CommitHistory {
     }
 
     /** Records a commit. The interval of a group that {@code hasMembers} is not needed, and is not measured. */
-    public void recordCommit(long newOffset, long newTimeMs, boolean hasMembers) {
+    public void recordCommit(GroupRecord.OffsetCommit commit, long newTimeMs, boolean hasMembers) {
         long intervalMs = newTimeMs - timeMs;
         boolean slow = !hasMembers && intervalMs >= MIN_SLOW_INTERVAL_MS && intervalMs <= MAX_SLOW_INTERVAL_MS;
         periodic = slow && hasSlowInterval() && Math.abs(intervalMs - slowIntervalMs) <= getToleranceMs();
         slowIntervalMs = slow ? (int) intervalMs : 0;
-        offset = newOffset;
+        offset = commit.offset();
+        hasLeaderEpoch = commit.leaderEpoch() >= 0;
         timeMs = newTimeMs;
     }
 
-    /** Records that the consumer disregarded another site's generation, and returns whether that proves a conflict. */
-    public boolean recordOverride() {
-        overrideCount = Math.min(overrideCount + 1, CheckpointVersion.CONFLICT_OVERRIDE_COUNT);
-        return overrideCount == CheckpointVersion.CONFLICT_OVERRIDE_COUNT;
+    /** Records that the consumer disregarded a translation, and returns whether that proves a conflict. */
+    public boolean recordDisregardedTranslation() {
+        disregardedCount = Math.min(disregardedCount + 1, DISREGARDED_COUNT_FOR_CONFLICT);
+        return disregardedCount == DISREGARDED_COUNT_FOR_CONFLICT;
     }
 
-    public void clearOverrides() {
-        overrideCount = 0;
+    public void clearDisregardedTranslations() {
+        disregardedCount = 0;
     }
 
     /** Records that the next commit may be that of another consumer. */
@@ -76,14 +83,14 @@ public final class CommitHistory {
         timeMs = 0;
         slowIntervalMs = 0;
         periodic = false;
-        clearOverrides();
+        clearDisregardedTranslations();
     }
 
     public void writeTo(StoredPositionBlock.Position.Builder stored) {
         stored.setCommitTimeMs(timeMs)
                 .setSlowIntervalMs(slowIntervalMs)
                 .setPeriodic(periodic)
-                .setOverrideCount(overrideCount)
+                .setOverrideCount(disregardedCount)
                 .setApplicationOffsetDelta(offset - stored.getCommittedOffset());
     }
 
@@ -91,7 +98,7 @@ public final class CommitHistory {
         timeMs = stored.getCommitTimeMs();
         slowIntervalMs = stored.getSlowIntervalMs();
         periodic = stored.getPeriodic();
-        overrideCount = stored.getOverrideCount();
+        disregardedCount = stored.getOverrideCount();
         offset = stored.getCommittedOffset() + stored.getApplicationOffsetDelta();
     }
 

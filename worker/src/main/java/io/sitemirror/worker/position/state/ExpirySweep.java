@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.state;
 
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,6 +13,7 @@ public final class ExpirySweep {
     /** How long retired checkpoints are kept, so that a site that is dark meanwhile learns that its own is obsolete. */
     public static final Duration RETIRED_RETENTION = Duration.ofDays(7);
 
+    private static final Duration OVERRIDE_REPORT_DURATION = Duration.ofHours(1);
     private static final int GROUPS_PER_STEP = 4;
 
     private final Queue<GroupState> remainingGroups = new ArrayDeque<>();
@@ -39,6 +41,14 @@ public final class ExpirySweep {
         }
         for (int count = 0; count < GROUPS_PER_STEP && !remainingGroups.isEmpty(); count++) {
             GroupState group = remainingGroups.remove();
+            GroupState.OverriddenRewind rewind = group.getOverriddenRewind();
+            if (rewind != null && nowMs - rewind.timeMs() >= OVERRIDE_REPORT_DURATION.toMillis()) {
+                group.setOverriddenRewind(null);
+                state.groupsToSeed.add(group);
+            }
+            if (group.getExceededLimit() != null) {
+                state.groupsToSeed.add(group);
+            }
             boolean hasCommit = group.hasCommit();
             List.copyOf(group.positions.values()).forEach(position -> visitPosition(position, hasCommit, nowMs));
             if (group.positions.isEmpty() && group.subscriptions.isEmpty()) {
@@ -52,20 +62,23 @@ public final class ExpirySweep {
             // A seed has no committed offset whose expiry would retire it.
             state.retireLocalCheckpoint(position);
         }
-        boolean retired = position.openCommitCount == 0
-                && position.getGenerations().stream()
-                        .allMatch(generation -> generation.kind() == CheckpointVersion.Kind.RETIRED);
-        if (retired != (position.retirementTimeMs != 0)) {
-            position.retirementTimeMs = retired ? nowMs : 0;
+        boolean retired = position.getOpenCommitCount() == 0
+                && (position.isRemovalPending()
+                        || position.getVersions().stream()
+                                .allMatch(version -> version.kind() == CheckpointVersion.Kind.RETIRED));
+        if (retired != (position.getRetirementTimeMs() != 0)) {
+            position.setRetirementTimeMs(retired ? nowMs : 0);
             state.requestStore(position);
         }
         if (retired
-                && (!position.hasCheckpoints() || nowMs - position.retirementTimeMs >= RETIRED_RETENTION.toMillis())) {
+                && (!position.hasCheckpoints()
+                        || nowMs - position.getRetirementTimeMs() >= RETIRED_RETENTION.toMillis())) {
             state.removePosition(position);
-        } else if (position.imported && !position.source.equals(state.getScope().site())) {
+        } else if (position.isImported()
+                && (position.getTranslationState() == TranslationState.SEEDED
+                        || !position.getSource().equals(state.getScope().site()))) {
             // The expiry of this site's own, regained checkpoint is what retires it.
-            position.refreshDue = true;
-            state.requestEvaluation(position);
+            state.requestRewrite(position);
         }
     }
 }

@@ -6,6 +6,7 @@ import io.sitemirror.worker.position.model.CheckpointVersion;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -16,6 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What one site knows about a group. */
 public final class GroupState {
+    /** Keeps a version, which each stored block and each connection repeats, small. */
+    private static final int MAX_PATTERN_LENGTH = 1_000;
+
+    private static final int MAX_PATTERN_COUNT = 4;
+
+    /** A rewind at {@code site} that a local advance superseded at {@code timeMs}. */
+    record OverriddenRewind(TopicPartition partition, String site, long timeMs) {}
+
     public final String name;
     public final Map<TopicPartition, PositionState> positions = PartitionMaps.createMap();
     public final Map<String, Subscription> subscriptions = new HashMap<>();
@@ -35,6 +44,11 @@ public final class GroupState {
     public String owner;
 
     private @Nullable Set<String> subscribedTopics;
+    private boolean restored;
+    private List<String> patterns = List.of();
+    private @Nullable OverriddenRewind overriddenRewind;
+    private @Nullable String exceededSizeLimit;
+    private @Nullable String exceededSeedLimit;
     private final Int2ObjectMap<PositionBlock> blocks = new Int2ObjectOpenHashMap<>(1);
 
     /** All blocks with a lower index are full. */
@@ -54,7 +68,7 @@ public final class GroupState {
     public void addPosition(PositionState position, int blockIndex) {
         PositionBlock block = getBlock(blockIndex);
         block.positions.add(position);
-        position.block = block;
+        position.setBlock(block);
         positions.put(position.partition, position);
     }
 
@@ -66,9 +80,10 @@ public final class GroupState {
     }
 
     public void removePosition(PositionState position) {
-        Objects.requireNonNull(position.block).positions.remove(position);
-        position.block = null;
+        Objects.requireNonNull(position.getBlock()).positions.remove(position);
+        position.setBlock(null);
         firstFreeBlockIndex = 0;
+        exceededSizeLimit = null;
         positions.remove(position.partition);
     }
 
@@ -89,7 +104,16 @@ public final class GroupState {
                             .flatMap(part -> part.topics().stream())
                             .collect(Collectors.toCollection(TreeSet::new))
                     : Set.of();
-            lastSubscribedTopics = subscribedTopics.isEmpty() ? lastSubscribedTopics : subscribedTopics;
+            if (!subscribedTopics.isEmpty()) {
+                lastSubscribedTopics = subscribedTopics;
+                patterns = subscriptions.values().stream()
+                        .map(Subscription::pattern)
+                        .filter(pattern -> !pattern.isEmpty() && pattern.length() <= MAX_PATTERN_LENGTH)
+                        .distinct()
+                        .sorted()
+                        .limit(MAX_PATTERN_COUNT)
+                        .toList();
+            }
         }
         return subscribedTopics;
     }
@@ -110,7 +134,45 @@ public final class GroupState {
     /** Returns whether any site has a current commit of this group. */
     public boolean hasCommit() {
         return positions.values().stream()
-                .anyMatch(position -> position.selectGenerations().getKind() == CheckpointVersion.Kind.COMMIT);
+                .anyMatch(position -> position.mergeVersions().getKind() == CheckpointVersion.Kind.COMMIT);
+    }
+
+    /** Returns the broker-side patterns of the last subscription that had members. */
+    public List<String> getPatterns() {
+        return getTopicsToSeed().isEmpty() ? List.of() : patterns;
+    }
+
+    /** Describes the limit because of which some of the group's positions are not mirrored, or returns null. */
+    public @Nullable String getExceededLimit() {
+        return exceededSizeLimit == null ? exceededSeedLimit : exceededSizeLimit;
+    }
+
+    public void setExceededSeedLimit(@Nullable String description) {
+        exceededSeedLimit = description;
+    }
+
+    /** Returns whether positions were loaded since the last call, so that partitions may have been added unobserved. */
+    public boolean takeRestored() {
+        boolean wasRestored = restored;
+        restored = false;
+        return wasRestored;
+    }
+
+    void markRestored() {
+        restored = true;
+    }
+
+    void setExceededSizeLimit(String description) {
+        exceededSizeLimit = description;
+    }
+
+    @Nullable
+    OverriddenRewind getOverriddenRewind() {
+        return overriddenRewind;
+    }
+
+    void setOverriddenRewind(@Nullable OverriddenRewind rewind) {
+        overriddenRewind = rewind;
     }
 
     private PositionBlock getBlock(int index) {

@@ -7,6 +7,7 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -123,5 +124,33 @@ public record MirrorScope(
         return config.sites().keySet().stream()
                 .filter(target -> target.equals(origin) || config.hasFlow(origin, target, topic))
                 .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Returns the local names of the topics of all origins that have the origin name of {@code localName}. */
+    public List<String> findNamesakes(String localName) {
+        Topic topic = topics.get(localName);
+        return topic == null
+                ? List.of()
+                : configuredSites.stream()
+                        .map(origin -> new OriginPartition(origin, topic.originName(), 0)
+                                .toLocalPartition(site)
+                                .topic())
+                        .filter(topics::containsKey)
+                        .toList();
+    }
+
+    public boolean startsAtLatest(String group) {
+        return groups.latest().stream().anyMatch(pattern -> pattern.matches(group));
+    }
+
+    /** Returns whether {@code topic} has the name of a copy, even if it does not exist. */
+    boolean isCopyName(String topic) {
+        return configuredSites.stream().anyMatch(origin -> !origin.equals(site) && topic.startsWith(origin + "."));
+    }
+
+    @Nullable
+    Uuid findLocalTopicId(TopicPartition partition) {
+        Topic topic = topics.get(partition.topic());
+        return topic == null ? null : topic.localId();
     }
 }

@@ -28,7 +28,7 @@ public final class PositionQueue {
 
     public void add(PositionState position) {
         if (!contains(position)) {
-            position.queueMask |= mask;
+            position.setQueued(mask, true);
             positions.add(position);
         }
     }
@@ -47,7 +47,7 @@ public final class PositionQueue {
     }
 
     public boolean contains(PositionState position) {
-        return (position.queueMask & mask) != 0;
+        return position.isQueued(mask);
     }
 
     public boolean isEmpty() {
@@ -68,7 +68,7 @@ public final class PositionQueue {
 
     public PositionState removeFirst() {
         PositionState position = positions.removeFirst();
-        position.queueMask &= ~mask;
+        position.setQueued(mask, false);
         return position;
     }
 

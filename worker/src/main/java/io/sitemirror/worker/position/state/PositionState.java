@@ -5,11 +5,15 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointCell;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.proto.StoredPositionBlock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** One group's position in one local partition: each site's checkpoint, and the offset that the local broker holds. */
@@ -17,7 +21,8 @@ public final class PositionState {
     public static final long NO_OFFSET = -1;
 
     /** An application's commit in local coordinates, which becomes this site's checkpoint once it is converted. */
-    public record LocalCommit(CheckpointVersion version, long offset, int leaderEpoch, String metadata) {}
+    public record LocalCommit(
+            CheckpointVersion version, long offset, int leaderEpoch, String metadata, long timestampMs) {}
 
     /** A node of the list of checkpoints, which has at most one per site, including the local one. */
     private static final class SiteCell extends CheckpointCell {
@@ -34,88 +39,90 @@ public final class PositionState {
 
     private @Nullable SiteCell firstCell;
 
-    @Nullable
-    public LocalCommit unconvertedCommit;
+    private @Nullable LocalCommit unconvertedCommit;
 
-    public long committedOffset = NO_OFFSET;
-    public int metadataHash;
+    private long committedOffset = NO_OFFSET;
+    private int metadataHash;
 
     /** The {@code __consumer_offsets} offset of the record that set {@link #committedOffset}. */
-    public long recordOffset = NO_OFFSET;
+    private long recordOffset = NO_OFFSET;
 
     /** Whether {@link #committedOffset} is a translation that no application has changed. */
-    public boolean imported;
+    private boolean imported;
 
-    public final CommitHistory history = new CommitHistory();
+    private final CommitHistory history = new CommitHistory();
 
     /** Whether a translation replaced the application's commit while the group's members were presumed dead. */
-    public boolean displaced;
+    private boolean displaced;
 
     /** Whether the log has a translated rewind that the stored state lacked, so that the checkpoints predate it. */
-    public boolean rewindCheckpointLost;
+    private boolean rewindCheckpointLost;
 
     /** When all checkpoints were first found retired, or 0. */
-    public long retirementTimeMs;
+    private long retirementTimeMs;
 
-    @Nullable
-    public OriginPosition unclamped;
+    private @Nullable OriginPosition unclamped;
+
+    /** The lineage of {@link #committedOffset}, or null if the group has had no offset since it was last deleted. */
+    private @Nullable Lineage lineage;
+
+    /** The ID of the local topic to which {@link #committedOffset} belongs, if it is known. */
+    private @Nullable Uuid localTopicId;
+
+    /** Whether the offset was deleted, and it is not known yet whether its topic was. */
+    private boolean removalPending;
 
     // The remaining fields are not stored.
 
     /** Null once the position is removed. */
-    @Nullable
-    public PositionBlock block;
+    private @Nullable PositionBlock block;
 
     /** One bit for each {@link PositionQueue} that contains this position. */
-    public int queueMask;
+    private int queueMask;
 
     /** How many checkpoints the {@link CheckpointInbox} holds. */
-    public int unmergedCheckpointCount;
+    private int unmergedCheckpointCount;
 
     /** Converted if {@link #unconvertedCommit} cannot be, because frequent commits can stay ahead of the offset syncs. */
-    @Nullable
-    public LocalCommit earlierUnconvertedCommit;
+    private @Nullable LocalCommit earlierUnconvertedCommit;
 
     /** Translated if the latest checkpoint cannot be, because frequent checkpoints can stay ahead of offset lookups. */
-    @Nullable
-    public Checkpoint earlierPendingCheckpoint;
+    private @Nullable Checkpoint earlierPendingCheckpoint;
 
     /** Whether {@link WaitingPositions} contains this position. */
-    public boolean waiting;
+    private boolean waiting;
 
     /** Whether the last translation, which may not be committed yet, was clamped. */
-    public boolean clamped;
+    private boolean clamped;
 
     /** The commits in applications' open transactions. */
-    public int openCommitCount;
+    private int openCommitCount;
 
     /** If set, the topic may have been recreated before this time, and the catalog must be confirmed before use. */
-    @Nullable
-    public Long topicCheckNanos;
+    private @Nullable Long topicCheckNanos;
 
-    /** Whether an application has committed the translation in {@link #committedOffset} unchanged. */
-    public boolean translationRepeated;
+    private @Nullable Overlap overlap;
 
-    /** How many generations that a successor could not derive from the log are not stored yet. They delay the export. */
-    public int unstoredGenerationCount;
+    /** How many versions that a successor could not derive from the log are not stored yet. They delay the export. */
+    private int unstoredVersionCount;
 
     /** Whether a former owner may have exported a later local checkpoint than the loaded one, which is then not exported. */
-    public boolean localCheckpointOutdated;
+    private boolean localCheckpointOutdated;
 
     /** Whether the committed offset was translated from a later checkpoint than the loaded ones. */
-    public boolean checkpointsOutdated;
+    private boolean checkpointsOutdated;
 
     /** How many changes must become durable before the next translation. */
-    public int requiredStoreCount;
+    private int requiredStoreCount;
 
-    public boolean refreshDue;
-    public TranslationState translationState = TranslationState.NONE;
+    private boolean refreshDue;
+    private TranslationState translationState = TranslationState.NONE;
 
     /** The site of the current checkpoint, or empty. */
-    public String source = "";
+    private String source = "";
 
     /** The sites in an unresolved conflict. */
-    public List<String> conflictSites = List.of();
+    private List<String> conflictSites = List.of();
 
     public PositionState(GroupState group, TopicPartition partition) {
         this.group = group;
@@ -124,6 +131,106 @@ public final class PositionState {
 
     public boolean isStored() {
         return requiredStoreCount == 0;
+    }
+
+    public CommitHistory getHistory() {
+        return history;
+    }
+
+    public @Nullable LocalCommit getUnconvertedCommit() {
+        return unconvertedCommit;
+    }
+
+    public long getCommittedOffset() {
+        return committedOffset;
+    }
+
+    public int getMetadataHash() {
+        return metadataHash;
+    }
+
+    public long getRecordOffset() {
+        return recordOffset;
+    }
+
+    public boolean isImported() {
+        return imported;
+    }
+
+    public boolean isDisplaced() {
+        return displaced;
+    }
+
+    public boolean isRewindCheckpointLost() {
+        return rewindCheckpointLost;
+    }
+
+    public long getRetirementTimeMs() {
+        return retirementTimeMs;
+    }
+
+    public @Nullable OriginPosition getUnclamped() {
+        return unclamped;
+    }
+
+    public @Nullable Lineage getLineage() {
+        return lineage;
+    }
+
+    public @Nullable Uuid getLocalTopicId() {
+        return localTopicId;
+    }
+
+    public boolean isRemovalPending() {
+        return removalPending;
+    }
+
+    public @Nullable PositionBlock getBlock() {
+        return block;
+    }
+
+    public int getUnmergedCheckpointCount() {
+        return unmergedCheckpointCount;
+    }
+
+    public @Nullable LocalCommit getEarlierUnconvertedCommit() {
+        return earlierUnconvertedCommit;
+    }
+
+    public @Nullable Checkpoint getEarlierPendingCheckpoint() {
+        return earlierPendingCheckpoint;
+    }
+
+    public boolean isWaiting() {
+        return waiting;
+    }
+
+    public boolean isClamped() {
+        return clamped;
+    }
+
+    public int getOpenCommitCount() {
+        return openCommitCount;
+    }
+
+    public boolean hasOutdatedCheckpoints() {
+        return checkpointsOutdated;
+    }
+
+    public boolean isRefreshDue() {
+        return refreshDue;
+    }
+
+    public TranslationState getTranslationState() {
+        return translationState;
+    }
+
+    public String getSource() {
+        return source;
+    }
+
+    public List<String> getConflictSites() {
+        return conflictSites;
     }
 
     public boolean hasCheckpoints() {
@@ -148,7 +255,7 @@ public final class PositionState {
         return null;
     }
 
-    public void putCheckpoint(Checkpoint checkpoint) {
+    void putCheckpoint(Checkpoint checkpoint) {
         SiteCell lastCell = null;
         for (SiteCell cell = firstCell; cell != null; cell = cell.next) {
             if (cell.getVersion().site().equals(checkpoint.getSite())) {
@@ -164,27 +271,27 @@ public final class PositionState {
         }
     }
 
-    public void clearCheckpoints() {
+    void clearCheckpoints() {
         firstCell = null;
     }
 
     /** Returns each site's latest version. */
-    public List<CheckpointVersion> getGenerations() {
-        List<CheckpointVersion> generations = new ArrayList<>(2);
+    public List<CheckpointVersion> getVersions() {
+        List<CheckpointVersion> versions = new ArrayList<>(2);
         CheckpointVersion unconverted = unconvertedCommit == null ? null : unconvertedCommit.version();
         for (SiteCell cell = firstCell; cell != null; cell = cell.next) {
             if (unconverted == null || !cell.getVersion().site().equals(unconverted.site())) {
-                generations.add(cell.getVersion());
+                versions.add(cell.getVersion());
             }
         }
         if (unconverted != null) {
-            generations.add(unconverted);
+            versions.add(unconverted);
         }
-        return generations;
+        return versions;
     }
 
-    public MergeResult selectGenerations() {
-        return MergeResult.of(getGenerations(), group.owner);
+    public MergeResult mergeVersions() {
+        return MergeResult.of(getVersions(), group.owner);
     }
 
     /** Returns whether {@code offsets} converts for the current incarnation of the topic. */
@@ -203,15 +310,225 @@ public final class PositionState {
         return committedOffset != NO_OFFSET && !imported;
     }
 
-    public void discardUnconvertedCommits() {
+    void discardUnconvertedCommits() {
         unconvertedCommit = null;
         earlierUnconvertedCommit = null;
         localCheckpointOutdated = false;
     }
 
     /** Lets only the last replayed commit, or a later one, become the next exported checkpoint. */
-    public void finishReplay() {
+    void finishReplay() {
         earlierUnconvertedCommit = null;
         localCheckpointOutdated = unconvertedCommit != null;
+    }
+
+    /** Returns the latest version of {@code site}, which may be that of an unconverted commit. */
+    public @Nullable CheckpointVersion findVersion(String site) {
+        if (unconvertedCommit != null && unconvertedCommit.version().site().equals(site)) {
+            return unconvertedCommit.version();
+        }
+        Checkpoint checkpoint = findCheckpoint(site);
+        return checkpoint == null ? null : checkpoint.version();
+    }
+
+    /** Returns whether the local checkpoint may be sent to other sites. */
+    public boolean isExportable() {
+        return unstoredVersionCount == 0 && !localCheckpointOutdated;
+    }
+
+    /** Returns whether the record at {@code offset} is later than the one that set the committed offset. */
+    public boolean advanceRecordOffset(long offset) {
+        boolean isNewer = offset > recordOffset;
+        recordOffset = Math.max(recordOffset, offset);
+        return isNewer;
+    }
+
+    public void addOpenCommits(int count) {
+        openCommitCount += count;
+    }
+
+    public void addUnmergedCheckpoints(int count) {
+        unmergedCheckpointCount += count;
+    }
+
+    /** Records the result of an attempt to translate. */
+    public void recordLookup(boolean isClamped, @Nullable Checkpoint pendingCheckpoint) {
+        clamped = isClamped;
+        earlierPendingCheckpoint = pendingCheckpoint;
+    }
+
+    public void writeTo(StoredPositionBlock.Position.Builder stored) {
+        history.writeTo(stored.setCommittedOffset(committedOffset)
+                .setMetadataHash(metadataHash)
+                .setRecordOffset(recordOffset)
+                .setImported(imported)
+                .setDisplaced(displaced)
+                .setRewindCheckpointLost(rewindCheckpointLost)
+                .setRetirementTimeMs(retirementTimeMs)
+                .setRemovalPending(removalPending));
+    }
+
+    /** Restores the scalars in {@code stored}, and the values that it names by table index. */
+    public void readFrom(
+            StoredPositionBlock.Position stored,
+            List<Checkpoint> checkpoints,
+            @Nullable LocalCommit commit,
+            @Nullable OriginPosition storedUnclamped,
+            @Nullable Lineage storedLineage,
+            @Nullable Uuid storedTopicId) {
+        committedOffset = stored.getCommittedOffset();
+        metadataHash = stored.getMetadataHash();
+        recordOffset = stored.getRecordOffset();
+        imported = stored.getImported();
+        history.readFrom(stored);
+        displaced = stored.getDisplaced();
+        rewindCheckpointLost = stored.getRewindCheckpointLost();
+        retirementTimeMs = stored.getRetirementTimeMs();
+        removalPending = stored.getRemovalPending();
+        checkpoints.forEach(this::putCheckpoint);
+        unconvertedCommit = commit;
+        unclamped = storedUnclamped;
+        lineage = storedLineage;
+        localTopicId = storedTopicId;
+    }
+
+    void addCommit(LocalCommit commit, boolean rewind) {
+        if (rewind || earlierUnconvertedCommit == null) {
+            earlierUnconvertedCommit = rewind ? null : unconvertedCommit;
+        }
+        unconvertedCommit = commit;
+        lineage = commit.version().lineage();
+    }
+
+    void finishConversion(LocalCommit commit) {
+        earlierUnconvertedCommit = null;
+        if (commit.equals(unconvertedCommit)) {
+            unconvertedCommit = null;
+        }
+    }
+
+    void setCommittedOffset(long offset, String metadata, boolean isImported, @Nullable Uuid topicId) {
+        committedOffset = offset;
+        metadataHash = metadata.hashCode();
+        imported = isImported;
+        if (offset != NO_OFFSET) {
+            localTopicId = topicId == null ? localTopicId : topicId;
+            removalPending = false;
+            lineage = Objects.requireNonNullElse(lineage, Lineage.ROOT);
+        }
+    }
+
+    /** Ends the local run before a translation replaces the committed offset. */
+    void prepareTranslation(boolean replayed, boolean unstoredRewind) {
+        displaced |= hasOwnCommit() && isSubscribed();
+        checkpointsOutdated |= replayed;
+        rewindCheckpointLost |= unstoredRewind;
+        refreshDue = false;
+        overlap = null;
+        discardUnconvertedCommits();
+    }
+
+    void putRemoteCheckpoint(Checkpoint checkpoint) {
+        rewindCheckpointLost = false;
+        checkpointsOutdated &= checkpoint.version().passive();
+        putCheckpoint(checkpoint);
+    }
+
+    void putLocalCheckpoint(Checkpoint checkpoint) {
+        localCheckpointOutdated = false;
+        putCheckpoint(checkpoint);
+    }
+
+    boolean hasOverlap() {
+        return overlap != null;
+    }
+
+    Overlap getOrCreateOverlap(long nowMs) {
+        if (overlap == null) {
+            overlap = new Overlap(nowMs);
+        }
+        return overlap;
+    }
+
+    /** Discards the evidence of a conflict that is known, so that a resolution starts without it. */
+    void clearConflictEvidence() {
+        overlap = null;
+        history.clearDisregardedTranslations();
+    }
+
+    void setLineage(@Nullable Lineage newLineage) {
+        lineage = newLineage;
+    }
+
+    void setLocalTopicId(Uuid topicId) {
+        localTopicId = topicId;
+    }
+
+    void setRemovalPending(boolean pending) {
+        removalPending = pending;
+    }
+
+    void clearDisplacement() {
+        displaced = false;
+    }
+
+    void discardLogState() {
+        recordOffset = NO_OFFSET;
+        openCommitCount = 0;
+        // Compaction may have removed a translation that the next commit continues.
+        lineage = lineage == null && hasCheckpoints() ? Lineage.ROOT : lineage;
+    }
+
+    void requestRefresh() {
+        refreshDue = true;
+    }
+
+    void requestTopicCheck(long nowNanos) {
+        topicCheckNanos = nowNanos;
+    }
+
+    boolean isTopicCheckPending() {
+        return topicCheckNanos != null;
+    }
+
+    void addRequiredStores(int count) {
+        requiredStoreCount += count;
+    }
+
+    void addUnstoredVersions(int count) {
+        unstoredVersionCount += count;
+    }
+
+    void setUnclamped(@Nullable OriginPosition position) {
+        unclamped = position;
+    }
+
+    void setRetirementTimeMs(long timeMs) {
+        retirementTimeMs = timeMs;
+    }
+
+    void setBlock(@Nullable PositionBlock newBlock) {
+        block = newBlock;
+    }
+
+    void setWaiting(boolean isWaiting) {
+        waiting = isWaiting;
+    }
+
+    boolean isQueued(int mask) {
+        return (queueMask & mask) != 0;
+    }
+
+    void setQueued(int mask, boolean queued) {
+        queueMask = queued ? queueMask | mask : queueMask & ~mask;
+    }
+
+    void setTranslationState(TranslationState state, String newSource) {
+        translationState = state;
+        source = newSource;
+    }
+
+    void setConflictSites(List<String> sites) {
+        conflictSites = sites;
     }
 }

@@ -4,24 +4,36 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.kafka.group.Subscription;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.model.Lineage;
+import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.state.PositionQueue.Purpose;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of one shard, the transitions of their positions, and the work that those transitions cause. */
 public final class ShardState {
+    private static final int MAX_GROUP_COUNT = 50_000;
+    private static final int MAX_POSITION_COUNT = 500_000;
+
+    /** A group gets this many positions even if other groups have exhausted the limit. */
+    private static final int GUARANTEED_POSITION_COUNT = 100;
+
     /** Names one part of a group's subscription. */
     public record SubscriptionKey(GroupState group, String key) {}
 
@@ -34,14 +46,21 @@ public final class ShardState {
     public final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
     public final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
     public final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
-    private final List<PositionState> generationsToStore = new ArrayList<>();
+    private final List<PositionState> versionsToStore = new ArrayList<>();
     private final List<PositionState> requiredStores = new ArrayList<>();
 
     private final Map<TopicPartition, List<PositionState>> positionsByPartition = PartitionMaps.createMap();
     private final Scheduler clock;
     private final WaitingPositions waitingPositions;
+    private final Set<PositionState> seededPositions = new HashSet<>();
+    private final Map<String, Integer> previousPartitionCounts = new HashMap<>();
+
+    /** When this shard learned of each topic that was created while it ran. */
+    private final Map<String, Long> creationTimesMs = new HashMap<>();
+
+    private int positionCount;
     private MirrorScope scope;
-    private @Nullable CheckpointVersion lastGeneration;
+    private @Nullable CheckpointVersion lastVersion;
 
     public ShardState(MirrorScope scope, Scheduler clock, WaitingPositions waitingPositions) {
         this.waitingPositions = waitingPositions;
@@ -83,16 +102,28 @@ public final class ShardState {
 
     /** Applies {@code newScope} and evaluates the positions that it can affect. */
     public void changeScope(MirrorScope newScope) {
+        Set<String> changedTopics = newScope.findChangedTopics(scope);
+        for (String name : changedTopics) {
+            MirrorScope.Topic previous = scope.topics().get(name);
+            MirrorScope.Topic topic = newScope.topics().get(name);
+            if (topic == null) {
+                creationTimesMs.remove(name);
+            } else if (previous == null || !previous.localId().equals(topic.localId())) {
+                creationTimesMs.put(name, clock.getCurrentTimeMillis());
+                previousPartitionCounts.put(name, 0);
+            } else if (topic.partitionCount() > previous.partitionCount()) {
+                previousPartitionCounts.putIfAbsent(name, previous.partitionCount());
+            }
+        }
         if (!newScope.groups().equals(scope.groups())
                 || !newScope.configuredSites().equals(scope.configuredSites())) {
             setScope(newScope);
             return;
         }
-        Set<String> changedTopics = newScope.findChangedTopics(scope);
         scope = newScope;
-        groups.values().stream()
-                .filter(group -> !Collections.disjoint(changedTopics, group.getTopicsToSeed()))
-                .forEach(groupsToSeed::add);
+        if (!previousPartitionCounts.isEmpty()) {
+            groupsToSeed.addAll(groups.values());
+        }
         positionsByPartition.forEach((partition, positions) -> {
             if (changedTopics.contains(partition.topic())) {
                 for (PositionState position : positions) {
@@ -108,19 +139,72 @@ public final class ShardState {
         return groups.computeIfAbsent(name, unused -> new GroupState(name, scope, clock.getNanoTime()));
     }
 
-    public PositionState getOrCreatePosition(String groupName, TopicPartition partition) {
-        GroupState group = getOrCreateGroup(groupName);
-        PositionState position = group.positions.get(partition);
-        return position == null ? createPosition(group, partition, group.findFreeBlockIndex()) : position;
+    /** Returns null for a new group if the shard has too many. */
+    public @Nullable GroupState findOrCreateGroup(String name) {
+        GroupState group = groups.get(name);
+        if (group != null || groups.size() < MAX_GROUP_COUNT) {
+            return group == null ? getOrCreateGroup(name) : group;
+        }
+        if (groups.size() == MAX_GROUP_COUNT) {
+            reportSizeLimit(
+                    getOrCreateGroup(name),
+                    "This and further new groups are not mirrored, because one partition of __consumer_offsets is limited to "
+                            + MAX_GROUP_COUNT + " groups.");
+        }
+        return null;
+    }
+
+    /** Returns null for a new position that exceeds a limit. */
+    public @Nullable PositionState findOrCreatePosition(String groupName, TopicPartition partition) {
+        GroupState group = findOrCreateGroup(groupName);
+        PositionState position = group == null ? null : group.positions.get(partition);
+        if (group == null || position != null) {
+            return position;
+        }
+        if (positionCount >= MAX_POSITION_COUNT && group.positions.size() >= GUARANTEED_POSITION_COUNT) {
+            reportSizeLimit(
+                    group,
+                    "Further positions of this group are not mirrored, because one partition of __consumer_offsets is limited to "
+                            + MAX_POSITION_COUNT + " positions.");
+            return null;
+        }
+        return createPosition(group, partition, group.findFreeBlockIndex());
+    }
+
+    private void reportSizeLimit(GroupState group, String description) {
+        if (group.getExceededLimit() == null) {
+            groupsToSeed.add(group);
+        }
+        group.setExceededSizeLimit(description);
     }
 
     public PositionState createPosition(GroupState group, TopicPartition partition, int blockIndex) {
         PositionState position = new PositionState(group, PartitionMaps.internPartition(partition));
         group.addPosition(position, blockIndex);
+        positionCount++;
         positionsByPartition
                 .computeIfAbsent(position.partition, unused -> new ArrayList<>(1))
                 .add(position);
         return position;
+    }
+
+    /** Completes a loaded position. The first release stored no lineage, and translated only the current checkpoints. */
+    public void finishRestore(PositionState position) {
+        position.group.markRestored();
+        if (position.getCommittedOffset() == PositionState.NO_OFFSET || position.getUnconvertedCommit() != null) {
+            requestTopicCheck(position);
+        }
+        if (position.getCommittedOffset() != PositionState.NO_OFFSET && position.getLineage() == null) {
+            CheckpointVersion own = position.hasOwnCommit() ? position.findVersion(scope.site()) : null;
+            position.setLineage(
+                    own == null
+                            ? CheckpointVersion.joinLineages(
+                                    position.mergeVersions().winners())
+                            : own.lineage());
+        }
+        if (position.mergeVersions().getKind() == CheckpointVersion.Kind.SEED) {
+            seededPositions.add(position);
+        }
     }
 
     public Set<TopicPartition> getPartitions() {
@@ -136,6 +220,8 @@ public final class ShardState {
         position.clearCheckpoints();
         markChanged(position);
         position.group.removePosition(position);
+        seededPositions.remove(position);
+        positionCount--;
         positionsByPartition.computeIfPresent(position.partition, (partition, positions) -> {
             positions.remove(position);
             return positions.isEmpty() ? null : positions;
@@ -147,7 +233,7 @@ public final class ShardState {
 
     /** Deleting a topic deletes its offsets, so a position without one may belong to a new incarnation. */
     public void requestTopicCheck(PositionState position) {
-        position.topicCheckNanos = clock.getNanoTime();
+        position.requestTopicCheck(clock.getNanoTime());
     }
 
     /** Suspends a position until the offset translator reports a change of its partition. */
@@ -156,7 +242,7 @@ public final class ShardState {
     }
 
     public void resumePosition(PositionState position) {
-        if (position.clamped && position.unconvertedCommit == null) {
+        if (position.isClamped() && position.getUnconvertedCommit() == null) {
             clampedAdvances.addPosition(position);
         } else {
             requestEvaluation(position);
@@ -168,20 +254,20 @@ public final class ShardState {
     }
 
     public void requestStore(PositionState position) {
-        if (position.block != null) {
-            blocksToStore.add(position.block);
+        if (position.getBlock() != null) {
+            blocksToStore.add(position.getBlock());
         }
     }
 
     /** Stores {@code position} at once, and plans no translation for it until that is durable. */
     public void requireStore(PositionState position) {
         requestStore(position);
-        position.requiredStoreCount++;
+        position.addRequiredStores(1);
         requiredStores.add(position);
     }
 
     public boolean isStoreRequired() {
-        return !requiredStores.isEmpty() || !generationsToStore.isEmpty();
+        return !requiredStores.isEmpty() || !versionsToStore.isEmpty();
     }
 
     public boolean hasUnstoredChanges() {
@@ -190,7 +276,7 @@ public final class ShardState {
 
     /** Translates {@code position} again even if its value is unchanged. */
     public void requestRewrite(PositionState position) {
-        position.refreshDue = true;
+        position.requestRefresh();
         requestEvaluation(position);
     }
 
@@ -199,7 +285,7 @@ public final class ShardState {
         for (GroupState group : groups.values()) {
             List.copyOf(group.subscriptions.keySet()).forEach(key -> applySubscription(group, key, null));
             for (PositionState position : group.positions.values()) {
-                position.recordOffset = PositionState.NO_OFFSET;
+                position.discardLogState();
                 setUnclamped(position, null);
                 setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
             }
@@ -208,7 +294,7 @@ public final class ShardState {
 
     public void requestEvaluation(PositionState position) {
         positionsToTranslate.add(position);
-        if (position.unconvertedCommit != null) {
+        if (position.getUnconvertedCommit() != null) {
             positionsToConvert.add(position);
         }
     }
@@ -220,36 +306,138 @@ public final class ShardState {
     }
 
     private void storeCommittedOffset(PositionState position, long offset, String metadata, boolean imported) {
-        if (!imported && (offset == PositionState.NO_OFFSET || position.committedOffset == PositionState.NO_OFFSET)) {
+        if (!imported
+                && (offset == PositionState.NO_OFFSET || position.getCommittedOffset() == PositionState.NO_OFFSET)) {
             requestTopicCheck(position);
         }
-        position.committedOffset = offset;
-        position.metadataHash = metadata.hashCode();
-        position.imported = imported;
-        position.translationRepeated = false;
-        if (position.unclamped != null) {
+        position.setCommittedOffset(
+                offset, metadata, imported, imported ? scope.findLocalTopicId(position.partition) : null);
+        if (position.getUnclamped() != null) {
             clampedPositionsToStore.add(position);
         }
         requestStore(position);
     }
 
-    /** Applies a commit of the translator. Evaluating it again would advance a clamped position in every transaction. */
-    public void applyTranslation(PositionState position, GroupRecord.OffsetCommit commit) {
-        position.displaced |= position.hasOwnCommit() && position.isSubscribed();
-        position.refreshDue = false;
-        position.discardUnconvertedCommits();
+    /**
+     * Applies a commit of the translator. Evaluating it again would advance a clamped position in every transaction.
+     *
+     * @param replayed whether a former owner made it
+     * @param unstoredRewind whether it lowers the offset, and the loaded state predates it
+     */
+    public void applyTranslation(
+            PositionState position, GroupRecord.OffsetCommit commit, boolean replayed, boolean unstoredRewind) {
+        Checkpoint local = position.hasOwnCommit() ? position.findCheckpoint(scope.site()) : null;
+        position.prepareTranslation(replayed, unstoredRewind);
+        if (local != null && !position.mergeVersions().isIndependent()) {
+            setLocalCheckpoint(
+                    position,
+                    local.withVersion(internVersion(
+                            local.version().withKind(local.version().kind(), true))));
+        }
         storeCommittedOffset(position, commit.offset(), commit.metadata(), true);
     }
 
-    /** Applies the expiry or deletion of the committed offset. A translation is then committed again. */
-    public void applyRemoval(PositionState position) {
-        if (position.hasOwnCommit() || position.selectGenerations().includesSite(scope.site())) {
-            retireLocalCheckpoint(position);
+    /** Records that the committed offset is the result of merging checkpoints whose join is {@code lineage}. */
+    public void setLineage(PositionState position, Lineage lineage) {
+        Lineage previous = Objects.requireNonNullElse(position.getLineage(), Lineage.ROOT);
+        if (!lineage.equals(previous)) {
+            position.setLineage(lineage);
+            requestStore(position);
+            if (!lineage.rewinds().equals(previous.rewinds())) {
+                requireStore(position);
+            }
         }
-        position.displaced = false;
-        position.history.clearOverrides();
+    }
+
+    /** Makes {@code commit} this site's checkpoint, unless it belongs to a topic that has been recreated since. */
+    public void applyConversion(PositionState position, PositionState.LocalCommit commit, ConvertedCommit converted) {
+        position.finishConversion(commit);
+        Uuid topicId = Objects.requireNonNull(scope.findLocalTopicId(position.partition));
+        if (!topicId.equals(position.getLocalTopicId())) {
+            if (position.getLocalTopicId() != null
+                    && position.hasOwnCommit()
+                    && commit.timestampMs() <= creationTimesMs.getOrDefault(position.partition.topic(), -1L)) {
+                return;
+            }
+            position.setLocalTopicId(topicId);
+        }
+        OriginPosition unclamped = position.getUnclamped();
+        if (unclamped != null && converted.position().offset() >= unclamped.offset()) {
+            setUnclamped(position, null);
+        }
+        CheckpointVersion version =
+                commit.version().withDetails(commit.version().details().withConversion(converted));
+        setLocalCheckpoint(position, new Checkpoint(internVersion(version), converted.position(), commit.metadata()));
+    }
+
+    /** Applies the expiry or deletion of the committed offset, which {@link #confirmTopic} completes. */
+    public void applyRemoval(PositionState position) {
+        position.setRemovalPending(position.isRemovalPending()
+                || position.hasOwnCommit()
+                || position.mergeVersions().winners().stream()
+                        .anyMatch(winner -> winner.site().equals(scope.site()) && !winner.passive()));
+        if (!position.isRemovalPending()) {
+            position.setLineage(null);
+        }
+        position.discardUnconvertedCommits();
+        position.clearDisplacement();
+        position.clearConflictEvidence();
         setUnclamped(position, null);
         setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
+        if (position.isRemovalPending()
+                && !(position.hasCheckpoints() && scope.isCopyName(position.partition.topic()))) {
+            retireRemovedOffset(position);
+        }
+    }
+
+    /**
+     * Returns whether {@code offsets} converts for the current incarnation of the topic. That also reveals why an offset
+     * was removed: if its copy was deleted, the checkpoint remains and is translated for the new copy.
+     */
+    public boolean confirmTopic(PositionState position, OffsetTranslator offsets) {
+        boolean wasPending = position.isTopicCheckPending() || position.isRemovalPending();
+        if (!wasPending && position.getLocalTopicId() != null) {
+            return true;
+        }
+        Uuid topicId = scope.findLocalTopicId(position.partition);
+        if (topicId == null || !position.confirmTopic(offsets)) {
+            return false;
+        }
+        // The scope can be older than the brokers' metadata, and nothing is translated until both have one topic ID.
+        Checkpoint removed = position.isRemovalPending() ? position.findCheckpoint(scope.site()) : null;
+        if (removed != null && offsets.toLocal(position.partition, removed.position()) == null) {
+            return false;
+        }
+        if (position.isRemovalPending()
+                && (position.getLocalTopicId() == null || topicId.equals(position.getLocalTopicId()))) {
+            retireRemovedOffset(position);
+        }
+        position.setRemovalPending(false);
+        position.setLocalTopicId(topicId);
+        requestStore(position);
+        return true;
+    }
+
+    private void retireRemovedOffset(PositionState position) {
+        position.setRemovalPending(false);
+        position.setLineage(null);
+        retireLocalCheckpoint(position);
+    }
+
+    /** Applies the consequences of {@code merge} that do not depend on offsets. */
+    public void applyMerge(PositionState position, MergeResult merge) {
+        if (merge.getKind() == CheckpointVersion.Kind.RETIRED) {
+            retireLocalCheckpoint(position);
+        }
+        if (merge.isIndependent()) {
+            position.clearConflictEvidence();
+            setUnclamped(position, null);
+        }
+        if (merge.getKind() == CheckpointVersion.Kind.SEED) {
+            seededPositions.add(position);
+        } else if (!seededPositions.isEmpty()) {
+            seededPositions.remove(position);
+        }
     }
 
     public void applySubscription(GroupState group, String key, @Nullable Subscription subscription) {
@@ -257,13 +445,11 @@ public final class ShardState {
         subscriptionsToStore.add(new SubscriptionKey(group, key));
         groupsToSeed.add(group);
         for (PositionState position : group.positions.values()) {
-            if (position.displaced) {
-                position.displaced = false;
+            if (position.isDisplaced()) {
+                position.clearDisplacement();
                 requestStore(position);
             }
-            if (position.translationState != TranslationState.LOCAL) {
-                positionsToTranslate.add(position);
-            }
+            positionsToTranslate.add(position);
         }
     }
 
@@ -273,17 +459,29 @@ public final class ShardState {
         if (checkpoint.equals(previous)) {
             return;
         }
-        if (position.committedOffset == PositionState.NO_OFFSET && position.topicCheckNanos == null) {
+        if (position.getCommittedOffset() == PositionState.NO_OFFSET && !position.isTopicCheckPending()) {
             requestTopicCheck(position);
         }
-        if (previous == null || !previous.version().equals(checkpoint.version())) {
-            // A new generation may be a rewind.
-            setUnclamped(position, null);
+        CheckpointVersion version = checkpoint.version();
+        if (previous == null || !previous.version().equals(version)) {
+            if (!Objects.requireNonNullElse(position.getLineage(), Lineage.ROOT).includes(version.lineage())) {
+                setUnclamped(position, null);
+            }
             requireStore(position);
+            groupsToSeed.add(position.group);
         }
-        position.checkpointsOutdated = false;
-        position.rewindCheckpointLost = false;
-        position.putCheckpoint(checkpoint);
+        CheckpointVersion own = position.hasOwnCommit() ? position.findVersion(scope.site()) : null;
+        if (own != null && version.kind() == CheckpointVersion.Kind.COMMIT && !version.passive()) {
+            long nowMs = clock.getCurrentTimeMillis();
+            position.getOrCreateOverlap(nowMs)
+                    .recordRemoteChange(
+                            previous == null ? null : previous.version(),
+                            version,
+                            nowMs - TimeUnit.SECONDS.toMillis(own.getRun()),
+                            scope.groups().maxOverlap().toMillis(),
+                            nowMs);
+        }
+        position.putRemoteCheckpoint(checkpoint);
         markChanged(position);
     }
 
@@ -292,8 +490,7 @@ public final class ShardState {
         if (previous == null || !previous.version().equals(checkpoint.version())) {
             requireStore(position);
         }
-        position.putCheckpoint(checkpoint);
-        position.localCheckpointOutdated = false;
+        position.putLocalCheckpoint(checkpoint);
         position.group.exportNanos = clock.getNanoTime();
         positionsToExport.add(position);
         requestStore(position);
@@ -312,70 +509,108 @@ public final class ShardState {
     public void adoptCommittedOffset(PositionState position) {
         String metadata = position.getCheckpoints().stream()
                 .map(Checkpoint::metadata)
-                .filter(text -> text.hashCode() == position.metadataHash)
+                .filter(text -> text.hashCode() == position.getMetadataHash())
                 .findFirst()
                 .orElse("");
-        position.unconvertedCommit = new PositionState.LocalCommit(
-                createGeneration(position, CheckpointVersion.Kind.COMMIT),
-                position.committedOffset,
-                OriginPosition.UNKNOWN_EPOCH,
-                metadata);
-        setCommittedOffset(position, position.committedOffset, metadata, false);
+        position.addCommit(
+                new PositionState.LocalCommit(
+                        createSupersedingVersion(position),
+                        position.getCommittedOffset(),
+                        OriginPosition.UNKNOWN_EPOCH,
+                        metadata,
+                        clock.getCurrentTimeMillis()),
+                true);
+        setCommittedOffset(position, position.getCommittedOffset(), metadata, false);
     }
 
     /** Ends a conflict: the position that this site holds, its own or the lowest, supersedes all others. */
     public void resolveConflict(PositionState position) {
-        Checkpoint current = position.findCheckpoint(position.source);
+        Checkpoint current = position.findCheckpoint(position.getSource());
         if (current != null
-                && position.unconvertedCommit == null
-                && position.selectGenerations().isConflict()) {
+                && position.getUnconvertedCommit() == null
+                && position.mergeVersions().isConflict()) {
             setLocalCheckpoint(
                     position,
-                    new Checkpoint(
-                            createGeneration(position, CheckpointVersion.Kind.COMMIT),
-                            current.position(),
-                            current.metadata()));
+                    new Checkpoint(createSupersedingVersion(position), current.position(), current.metadata()));
+            position.setLineage(CheckpointVersion.joinLineages(position.getVersions()));
         }
+    }
+
+    /** Returns the version of a seed, which is committed at this site too if it is {@code inferred}. */
+    public CheckpointVersion createSeedVersion(PositionState position, boolean inferred) {
+        List<CheckpointVersion> known = position.getVersions();
+        long nowMs = clock.getCurrentTimeMillis();
+        CheckpointVersion version = known.isEmpty()
+                ? CheckpointVersion.startRun(known, scope.site(), Lineage.ROOT, nowMs)
+                : CheckpointVersion.createAfter(known, scope.site(), Set.of(), nowMs);
+        seededPositions.add(position);
+        return internVersion(version.withKind(CheckpointVersion.Kind.SEED, inferred));
+    }
+
+    /** Queues a seed whose conversion looks up the log end. */
+    public void addLogEndSeed(PositionState position, CheckpointVersion version) {
+        position.addCommit(
+                new PositionState.LocalCommit(
+                        version, Long.MAX_VALUE, OriginPosition.UNKNOWN_EPOCH, "", clock.getCurrentTimeMillis()),
+                true);
+        markChanged(position);
+    }
+
+    public int getSeedCount() {
+        return seededPositions.size();
+    }
+
+    /** Returns the former partition count of each topic that has appeared or grown since the last call. */
+    public Map<String, Integer> takePreviousPartitionCounts() {
+        Map<String, Integer> counts = Map.copyOf(previousPartitionCounts);
+        previousPartitionCounts.clear();
+        return counts;
+    }
+
+    long getCurrentTimeMillis() {
+        return clock.getCurrentTimeMillis();
     }
 
     /**
-     * Returns a generation that no commit caused. If it were exported and then lost, a site that received it would keep
-     * it, and the others would never supersede it. A lost seed is harmless, because any commit takes precedence.
+     * Delays the export until the version is stored, because a replay would not derive it. If it were exported and then
+     * lost, a site that received it would keep it, and the others would never supersede it.
      */
-    public CheckpointVersion createGeneration(PositionState position, CheckpointVersion.Kind kind) {
-        if (kind == CheckpointVersion.Kind.COMMIT) {
-            position.unstoredGenerationCount++;
-            generationsToStore.add(position);
-        }
-        return internGeneration(CheckpointVersion.createAfter(
-                position.getGenerations(), scope.site(), 0, kind, clock.getCurrentTimeMillis()));
+    void withholdExport(PositionState position) {
+        position.addUnstoredVersions(1);
+        versionsToStore.add(position);
     }
 
-    /** The positions of one commit get equal generations, which then share an instance. */
-    public CheckpointVersion internGeneration(CheckpointVersion generation) {
-        if (lastGeneration == null || !lastGeneration.equals(generation)) {
-            lastGeneration = generation;
+    private CheckpointVersion createSupersedingVersion(PositionState position) {
+        withholdExport(position);
+        return internVersion(CheckpointVersion.createAfter(
+                position.getVersions(), scope.site(), Set.of(), clock.getCurrentTimeMillis()));
+    }
+
+    /** The positions of one commit get equal versions, which then share an instance. */
+    public CheckpointVersion internVersion(CheckpointVersion version) {
+        if (lastVersion == null || !lastVersion.equals(version)) {
+            lastVersion = version;
         }
-        return lastGeneration;
+        return lastVersion;
     }
 
     /** Returns the task to run once the changes so far are durable. */
     public Runnable takeStoreCompletionTask() {
         List<PositionState> required = List.copyOf(requiredStores);
         requiredStores.clear();
-        List<PositionState> positions = List.copyOf(generationsToStore);
-        generationsToStore.clear();
+        List<PositionState> positions = List.copyOf(versionsToStore);
+        versionsToStore.clear();
         return () -> {
-            positions.forEach(position -> position.unstoredGenerationCount--);
+            positions.forEach(position -> position.addUnstoredVersions(-1));
             positionsToExport.addAll(positions);
-            required.forEach(position -> position.requiredStoreCount--);
+            required.forEach(position -> position.addRequiredStores(-1));
             positionsToTranslate.addAll(required);
         };
     }
 
     public void setUnclamped(PositionState position, @Nullable OriginPosition unclamped) {
-        if (!Objects.equals(position.unclamped, unclamped)) {
-            position.unclamped = unclamped;
+        if (!Objects.equals(position.getUnclamped(), unclamped)) {
+            position.setUnclamped(unclamped);
             requestStore(position);
             clampedPositionsToStore.add(position);
         }

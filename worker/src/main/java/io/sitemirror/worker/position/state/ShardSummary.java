@@ -9,13 +9,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 
 /** Maintains a shard's status figures and per-group problems as positions change state. */
 public final class ShardSummary {
     private static final String CONFLICT = "position_conflict";
     private static final String RAISED = "position_below_log_start";
     private static final String REJECTED = "position_commit_rejected";
+    private static final String OVERRIDDEN = "position_rewind_overridden";
+    private static final String LIMIT = "position_limit_exceeded";
     private static final String SHARE_GROUP = "share_group_not_mirrored";
 
     /** The figures of one source site. The maps count positions by group. */
@@ -49,20 +53,17 @@ public final class ShardSummary {
         return sources.computeIfAbsent(source, unused -> new SourceFigures());
     }
 
-    public void setState(PositionState position, TranslationState state, String source, MergeResult selection) {
+    public void setState(PositionState position, TranslationState state, String source, MergeResult merge) {
         changeState(position, state, source);
-        List<String> sites = state != TranslationState.NONE && selection.isConflict()
-                ? selection.winners().stream()
-                        .map(CheckpointVersion::site)
-                        .sorted()
-                        .toList()
+        List<String> sites = state != TranslationState.NONE && merge.isConflict()
+                ? merge.winners().stream().map(CheckpointVersion::site).sorted().toList()
                 : List.of();
-        if (sites.equals(position.conflictSites)) {
+        if (sites.equals(position.getConflictSites())) {
             return;
         }
-        position.conflictSites.forEach(site -> addCount(getFigures(site).conflictGroups, position.group, -1));
+        position.getConflictSites().forEach(site -> addCount(getFigures(site).conflictGroups, position.group, -1));
         sites.forEach(site -> addCount(getFigures(site).conflictGroups, position.group, 1));
-        if (countProblem(CONFLICT, position.group, !position.conflictSites.isEmpty(), !sites.isEmpty())) {
+        if (countProblem(CONFLICT, position.group, !position.getConflictSites().isEmpty(), !sites.isEmpty())) {
             problems.report(
                     CONFLICT,
                     position.group.name,
@@ -70,11 +71,11 @@ public final class ShardSummary {
                             + ". Each keeps its position; other sites get the lowest.",
                     "Stop it at all sites but one and run `sitemirror failover --to` that site, or list it in groups.owners or groups.exclude.");
         }
-        position.conflictSites = sites;
+        position.setConflictSites(sites);
     }
 
     public void setPending(PositionState position) {
-        changeState(position, TranslationState.PENDING, position.source);
+        changeState(position, TranslationState.PENDING, position.getSource());
     }
 
     public void reportRejection(PositionState position, String source, KafkaException error) {
@@ -88,17 +89,34 @@ public final class ShardSummary {
         changeState(position, TranslationState.REJECTED, source);
     }
 
-    public void checkGroupType(GroupState group) {
-        if (countProblem(
+    /** Reports or clears the problems that concern {@code group} as a whole. */
+    public void checkGroup(GroupState group) {
+        setProblem(
                 SHARE_GROUP,
                 group,
-                getProblemGroups(SHARE_GROUP).containsKey(group),
-                group.included && group.isShareGroup())) {
-            problems.report(
-                    SHARE_GROUP,
-                    group.name,
-                    "This is a share group, whose delivery state is not mirrored.",
-                    "Set its start offsets at the other site before moving it, and list it in groups.exclude.");
+                group.isShareGroup() ? "This is a share group, whose delivery state is not mirrored." : null,
+                "Set its start offsets at the other site before moving it, and list it in groups.exclude.");
+        GroupState.OverriddenRewind rewind = group.getOverriddenRewind();
+        setProblem(
+                OVERRIDDEN,
+                group,
+                rewind == null
+                        ? null
+                        : "The group kept advancing in " + rewind.partition()
+                                + " for longer than groups.max-overlap after its position was set at " + rewind.site()
+                                + ", so all sites follow this one.",
+                "If a rewind was intended, stop the group and repeat it.");
+        setProblem(
+                LIMIT,
+                group,
+                group.getExceededLimit(),
+                "Delete unused groups, narrow the subscription, or list the group in groups.exclude.");
+    }
+
+    /** Reports {@code cause}, or clears the problem if it is null. */
+    private void setProblem(String kind, GroupState group, @Nullable String cause, String fix) {
+        if (countProblem(kind, group, getProblemGroups(kind).containsKey(group), group.included && cause != null)) {
+            problems.report(kind, group.name, Objects.requireNonNull(cause), fix);
         }
     }
 
@@ -107,14 +125,14 @@ public final class ShardSummary {
     }
 
     private void changeState(PositionState position, TranslationState state, String source) {
-        TranslationState previous = position.translationState;
-        boolean sameSource = source.equals(position.source);
+        TranslationState previous = position.getTranslationState();
+        boolean sameSource = source.equals(position.getSource());
         if (state == previous && sameSource) {
             return;
         }
-        SourceFigures previousFigures = getFigures(position.source);
+        SourceFigures previousFigures = getFigures(position.getSource());
         SourceFigures figures = getFigures(source);
-        if (!sameSource && !position.source.isEmpty()) {
+        if (!sameSource && !position.getSource().isEmpty()) {
             addCount(previousFigures.groups, position.group, -1);
         }
         if (!sameSource && !source.isEmpty()) {
@@ -137,8 +155,7 @@ public final class ShardSummary {
                             + ", so it would miss deleted records here.",
                     "Let the group catch up before moving it, or raise the topic's retention.");
         }
-        position.translationState = state;
-        position.source = source;
+        position.setTranslationState(state, source);
     }
 
     /** Counts one position's change, clears the problem with its last position, and returns whether it has begun. */

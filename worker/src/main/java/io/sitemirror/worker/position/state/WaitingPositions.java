@@ -14,8 +14,8 @@ public final class WaitingPositions {
     private final Map<TopicPartition, List<Waiter>> waiters = PartitionMaps.createMap();
 
     public void addPosition(ShardState state, PositionState position) {
-        if (!position.waiting) {
-            position.waiting = true;
+        if (!position.isWaiting()) {
+            position.setWaiting(true);
             waiters.computeIfAbsent(position.partition, unused -> new ArrayList<>(4))
                     .add(new Waiter(state, position));
         }
@@ -24,7 +24,7 @@ public final class WaitingPositions {
     /** Returns the positions in {@code partition} to their shards' queues. */
     public void resumePositions(TopicPartition partition) {
         for (Waiter waiter : Objects.requireNonNullElse(waiters.remove(partition), List.<Waiter>of())) {
-            waiter.position().waiting = false;
+            waiter.position().setWaiting(false);
             waiter.state().resumePosition(waiter.position());
         }
     }

@@ -43,7 +43,7 @@ public final class ClampedStore {
             loaded = true;
             changedPositions = state.groups.values().stream()
                     .flatMap(group -> group.positions.values().stream())
-                    .filter(position -> position.unclamped != null)
+                    .filter(position -> position.getUnclamped() != null)
                     .toList();
             Set<ByteString> keys =
                     changedPositions.stream().map(ClampedStore::encodeKey).collect(Collectors.toSet());
@@ -66,7 +66,7 @@ public final class ClampedStore {
 
     /** Sets the value that the state has. */
     public void restoreValue(PositionState position) {
-        putValue(position, position.unclamped, position.committedOffset);
+        putValue(position, position.getUnclamped(), position.getCommittedOffset());
     }
 
     public void sendChanges() {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.store;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPosition;
@@ -8,6 +9,8 @@ import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.Lineage;
+import io.sitemirror.worker.position.model.VersionVector;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.PositionBlock;
 import io.sitemirror.worker.position.state.PositionState;
@@ -27,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -34,14 +39,15 @@ import org.jspecify.annotations.Nullable;
 /** Converts between a {@link ShardState} and the records of the checkpoint topic. */
 public final class StateCodec {
     private static final byte FORMAT_VERSION = 1;
+    private static final int MAX_SUBSCRIPTION_SIZE = 512 << 10;
 
     private StateCodec() {}
 
     /** Returns the records for all changes since the last call, followed by {@code progress}. */
     public static List<KeyValue> drainChanges(ShardState state, StoredShardProgress progress) {
         List<KeyValue> records = new ArrayList<>();
-        IdentityHashMap<CheckpointVersion, CheckpointGeneration> generations = new IdentityHashMap<>();
-        ShardState.drainQueue(state.blocksToStore).forEach(block -> records.add(encodeBlock(block, generations)));
+        IdentityHashMap<CheckpointVersion, CheckpointGeneration> versions = new IdentityHashMap<>();
+        ShardState.drainQueue(state.blocksToStore).forEach(block -> records.add(encodeBlock(block, versions)));
         ShardState.drainQueue(state.subscriptionsToStore)
                 .forEach(key -> records.add(encodeSubscription(key.group(), key.key())));
         records.add(createRecord(StoredCheckpointKey.newBuilder().setProgress(true), progress));
@@ -53,9 +59,10 @@ public final class StateCodec {
         return state.clampedPositionsToStore.drain().stream()
                 .map(position -> new KeyValue(
                         ClampedPosition.encodeKey(position.group.name, position.partition),
-                        position.unclamped == null
+                        position.getUnclamped() == null
                                 ? null
-                                : new ClampedPosition(position.unclamped, position.committedOffset).encodeValue()))
+                                : new ClampedPosition(position.getUnclamped(), position.getCommittedOffset())
+                                        .encodeValue()))
                 .toList();
     }
 
@@ -72,7 +79,7 @@ public final class StateCodec {
     private static StoredShardProgress restoreRecords(Map<ByteBuffer, ByteBuffer> records, ShardState state)
             throws IOException {
         StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
-        Map<CheckpointGeneration, CheckpointVersion> generations = new HashMap<>();
+        Map<CheckpointGeneration, CheckpointVersion> versions = new HashMap<>();
         for (Map.Entry<ByteBuffer, ByteBuffer> record : records.entrySet()) {
             StoredCheckpointKey key = StoredCheckpointKey.parseFrom(skipVersion(record.getKey()));
             ByteBuffer value = skipVersion(record.getValue());
@@ -91,10 +98,14 @@ public final class StateCodec {
                 BlockTables tables = new BlockTables(
                         block.getTopicsList(),
                         block.getGenerationsList().stream()
-                                .map(stored -> generations.computeIfAbsent(stored, CheckpointVersion::fromProto))
+                                .map(stored -> versions.computeIfAbsent(stored, CheckpointVersion::fromProto))
                                 .toList(),
                         block.getTopicIdsList().stream()
                                 .map(TopicIds::fromProto)
+                                .toList(),
+                        block.getLineagesList().stream()
+                                .map(stored ->
+                                        new Lineage(stored.getStartId(), VersionVector.of(stored.getRewindsMap())))
                                 .toList());
                 GroupState group = state.getOrCreateGroup(key.getGroup());
                 for (Position stored : block.getPositionsList()) {
@@ -105,25 +116,28 @@ public final class StateCodec {
                     }
                     PositionState position = state.createPosition(group, partition, key.getBlockIndex());
                     tables.restorePosition(stored, position);
-                    if (position.committedOffset == PositionState.NO_OFFSET || position.unconvertedCommit != null) {
-                        state.requestTopicCheck(position);
-                    }
+                    state.finishRestore(position);
                 }
             }
         }
         return progress;
     }
 
-    private static KeyValue encodeBlock(PositionBlock block, Map<CheckpointVersion, CheckpointGeneration> generations) {
+    private static KeyValue encodeBlock(PositionBlock block, Map<CheckpointVersion, CheckpointGeneration> versions) {
         StoredPositionBlock.Builder value = StoredPositionBlock.newBuilder();
-        BlockTables tables = new BlockTables(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        BlockTables tables =
+                new BlockTables(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (PositionState position : block.positions) {
             value.addPositions(tables.encodePosition(position));
         }
         value.addAllTopics(tables.topics());
-        tables.generations()
-                .forEach(generation ->
-                        value.addGenerations(generations.computeIfAbsent(generation, CheckpointVersion::toProto)));
+        tables.lineages()
+                .forEach(lineage -> value.addLineages(StoredPositionBlock.StoredLineage.newBuilder()
+                        .setStartId(lineage.startId())
+                        .putAllRewinds(new TreeMap<>(lineage.rewinds().counters()))));
+        tables.versions()
+                .forEach(
+                        version -> value.addGenerations(versions.computeIfAbsent(version, CheckpointVersion::toProto)));
         tables.topicIds().forEach(topicId -> value.addTopicIds(TopicIds.toProto(topicId)));
         return createRecord(
                 StoredCheckpointKey.newBuilder().setGroup(block.group.name).setBlockIndex(block.index),
@@ -138,14 +152,41 @@ public final class StateCodec {
                         ? null
                         : StoredSubscription.newBuilder()
                                 .setHasMembers(subscription.hasMembers())
-                                .addAllTopics(subscription.topics())
+                                .addAllTopics(selectStoredTopics(group, subscription))
                                 .setPattern(subscription.pattern())
                                 .setLeaderEpoch(group.leaderEpoch)
                                 .build());
     }
 
+    /** Keeps the record below the message limit. Topics with a position come first, because members protect it. */
+    private static List<String> selectStoredTopics(GroupState group, Subscription subscription) {
+        if (subscription.topics().stream().mapToLong(StateCodec::getTopicSize).sum() <= MAX_SUBSCRIPTION_SIZE) {
+            return List.copyOf(subscription.topics());
+        }
+        List<String> topics = new ArrayList<>();
+        int size = 0;
+        for (String topic : Stream.concat(
+                        group.positions.keySet().stream()
+                                .map(TopicPartition::topic)
+                                .filter(subscription.topics()::contains),
+                        subscription.topics().stream())
+                .distinct()
+                .toList()) {
+            size += getTopicSize(topic);
+            if (size > MAX_SUBSCRIPTION_SIZE) {
+                break;
+            }
+            topics.add(topic);
+        }
+        return topics;
+    }
+
     private static KeyValue createRecord(StoredCheckpointKey.Builder key, @Nullable MessageLite value) {
         return new KeyValue(prependVersion(key.build()), value == null ? null : prependVersion(value));
+    }
+
+    private static int getTopicSize(String topic) {
+        return CodedOutputStream.computeStringSize(StoredSubscription.TOPICS_FIELD_NUMBER, topic);
     }
 
     private static byte[] prependVersion(MessageLite message) {
@@ -164,57 +205,61 @@ public final class StateCodec {
     }
 
     /** The values that the positions of one block share. */
-    private record BlockTables(List<String> topics, List<CheckpointVersion> generations, List<Uuid> topicIds) {
+    private record BlockTables(
+            List<String> topics, List<CheckpointVersion> versions, List<Uuid> topicIds, List<Lineage> lineages) {
         Position encodePosition(PositionState position) {
             Position.Builder stored = Position.newBuilder()
                     .setTopicIndex(findOrAdd(topics, position.partition.topic()))
-                    .setPartition(position.partition.partition())
-                    .setCommittedOffset(position.committedOffset)
-                    .setMetadataHash(position.metadataHash)
-                    .setRecordOffset(position.recordOffset)
-                    .setImported(position.imported)
-                    .setDisplaced(position.displaced)
-                    .setRewindCheckpointLost(position.rewindCheckpointLost)
-                    .setRetirementTimeMs(position.retirementTimeMs);
-            position.history.writeTo(stored);
+                    .setPartition(position.partition.partition());
+            position.writeTo(stored);
+            if (position.getLineage() != null) {
+                stored.setLineageIndex(findOrAdd(lineages, position.getLineage()));
+            }
+            if (position.getLocalTopicId() != null) {
+                stored.setLocalTopicIdIndex(findOrAdd(topicIds, position.getLocalTopicId()));
+            }
             for (Checkpoint checkpoint : position.getCheckpoints()) {
                 stored.addCheckpoints(encodeOrigin(checkpoint.position())
-                        .setGenerationIndex(findOrAdd(generations, checkpoint.version()))
+                        .setGenerationIndex(findOrAdd(versions, checkpoint.version()))
                         .setMetadata(checkpoint.metadata()));
             }
-            PositionState.LocalCommit commit = position.unconvertedCommit;
+            PositionState.LocalCommit commit = position.getUnconvertedCommit();
             if (commit != null) {
                 stored.addCheckpoints(StoredPositionBlock.Entry.newBuilder()
-                        .setGenerationIndex(findOrAdd(generations, commit.version()))
+                        .setGenerationIndex(findOrAdd(versions, commit.version()))
                         .setOffset(commit.offset())
                         .setLeaderEpoch(commit.leaderEpoch())
                         .setMetadata(commit.metadata()));
             }
-            if (position.unclamped != null) {
-                stored.setUnclamped(encodeOrigin(position.unclamped));
+            if (position.getUnclamped() != null) {
+                stored.setUnclamped(encodeOrigin(position.getUnclamped()));
             }
             return stored.build();
         }
 
         void restorePosition(Position stored, PositionState position) {
-            position.committedOffset = stored.getCommittedOffset();
-            position.metadataHash = stored.getMetadataHash();
-            position.recordOffset = stored.getRecordOffset();
-            position.imported = stored.getImported();
-            position.history.readFrom(stored);
-            position.displaced = stored.getDisplaced();
-            position.rewindCheckpointLost = stored.getRewindCheckpointLost();
-            position.retirementTimeMs = stored.getRetirementTimeMs();
-            position.unclamped = stored.hasUnclamped() ? decodeOrigin(stored.getUnclamped()) : null;
+            List<Checkpoint> checkpoints = new ArrayList<>();
+            PositionState.LocalCommit commit = null;
             for (StoredPositionBlock.Entry entry : stored.getCheckpointsList()) {
-                CheckpointVersion generation = generations.get(entry.getGenerationIndex());
+                CheckpointVersion version = versions.get(entry.getGenerationIndex());
                 if (entry.hasTopicIdIndex()) {
-                    position.putCheckpoint(new Checkpoint(generation, decodeOrigin(entry), entry.getMetadata()));
+                    checkpoints.add(new Checkpoint(version, decodeOrigin(entry), entry.getMetadata()));
                 } else {
-                    position.unconvertedCommit = new PositionState.LocalCommit(
-                            generation, entry.getOffset(), entry.getLeaderEpoch(), entry.getMetadata());
+                    commit = new PositionState.LocalCommit(
+                            version,
+                            entry.getOffset(),
+                            entry.getLeaderEpoch(),
+                            entry.getMetadata(),
+                            stored.getCommitTimeMs());
                 }
             }
+            position.readFrom(
+                    stored,
+                    checkpoints,
+                    commit,
+                    stored.hasUnclamped() ? decodeOrigin(stored.getUnclamped()) : null,
+                    stored.hasLineageIndex() ? lineages.get(stored.getLineageIndex()) : null,
+                    stored.hasLocalTopicIdIndex() ? topicIds.get(stored.getLocalTopicIdIndex()) : null);
         }
 
         private StoredPositionBlock.Entry.Builder encodeOrigin(OriginPosition origin) {

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.CommitDetails;
+import io.sitemirror.worker.position.model.Lineage;
+import io.sitemirror.worker.position.model.VersionVector;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.CheckpointUpdate;
 import java.io.IOException;
@@ -89,11 +93,18 @@ class CheckpointCodecTest {
 
     private CheckpointDecoder.Row addRandomRow(CheckpointEncoder target) {
         int variant = random.nextInt(4) == 0 ? random.nextInt(3) : 0;
-        CheckpointVersion generation = new CheckpointVersion(
-                "north",
-                Map.of("north", 5L + variant, "east", 2L),
-                variant,
-                List.of(CheckpointVersion.Kind.values()).get(variant));
+        CheckpointVersion generation = CheckpointVersion.createRewind(
+                        List.of(), "north", new Lineage(variant, VersionVector.of(Map.of("east", 1L + variant))), 0)
+                .withKind(List.of(CheckpointVersion.Kind.values()).get(variant), variant == 1)
+                .withDetails(
+                        variant < 2
+                                ? CommitDetails.UNKNOWN
+                                : new CommitDetails(
+                                        List.of("orders.*"),
+                                        false,
+                                        List.of(new OriginGap(
+                                                new OriginPosition(new Uuid(1, 1), 3, 90),
+                                                new OriginPosition(new Uuid(2, 2), -1, 0)))));
         Checkpoint checkpoint = new Checkpoint(
                 generation,
                 new OriginPosition(

@@ -1,0 +1,138 @@
+package io.sitemirror.worker.position.commit;
+
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.Lineage;
+import io.sitemirror.worker.position.model.MergeResult;
+import io.sitemirror.worker.position.model.VersionVector;
+import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.ShardState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the merge rule that compares offsets: the furthest checkpoint of each lineage, then the lowest of those.
+ * It compares local offsets, because origin offsets of different incarnations or leader epochs have no order.
+ */
+final class TranslationSelector {
+    private static final Comparator<Write> POSITION_ORDER = Comparator.<Write>comparingLong(
+                    write -> write.local().offset())
+            .thenComparingLong(write -> write.checkpoint().position().offset());
+
+    private final ShardState state;
+    private final OffsetTranslator offsets;
+
+    TranslationSelector(ShardState state, OffsetTranslator offsets) {
+        this.state = state;
+        this.offsets = offsets;
+    }
+
+    /** Returns the current checkpoints, except those that another has passed in the same history. */
+    List<Checkpoint> findCandidates(PositionState position, MergeResult merge) {
+        String site = state.getScope().site();
+        List<Checkpoint> candidates = new ArrayList<>(2);
+        for (CheckpointVersion version : merge.getCandidates(site)) {
+            boolean preferred = position.hasOwnCommit() && version.site().equals(site);
+            candidates.add(
+                    preferred ? 0 : candidates.size(), Objects.requireNonNull(position.findCheckpoint(version.site())));
+        }
+        for (int index = candidates.size() - 1; index >= 0 && takesFurthest(merge); index--) {
+            for (int otherIndex = 0; otherIndex < candidates.size(); otherIndex++) {
+                if (otherIndex != index && hasReached(candidates.get(otherIndex), candidates.get(index))) {
+                    candidates.remove(index);
+                    break;
+                }
+            }
+        }
+        return candidates;
+    }
+
+    /** Returns the translation of the current one of {@code candidates}, or null while a lookup is pending. */
+    @Nullable
+    Write selectTranslation(PositionState position, MergeResult merge, List<Checkpoint> candidates) {
+        Checkpoint earlier = position.getEarlierPendingCheckpoint();
+        if (earlier != null && candidates.stream().map(Checkpoint::version).noneMatch(earlier.version()::equals)) {
+            position.recordLookup(false, null);
+        }
+        Lineage lineage = CheckpointVersion.joinLineages(
+                merge.getCandidates(state.getScope().site()));
+        if (candidates.size() == 1) {
+            return translateCheckpoint(position, candidates.get(0), lineage);
+        }
+        Map<VersionVector, Write> writesByRewinds = new LinkedHashMap<>();
+        for (Checkpoint checkpoint : candidates) {
+            Write write = position.hasOwnCommit()
+                            && checkpoint.getSite().equals(state.getScope().site())
+                    ? new Write(
+                            position,
+                            checkpoint,
+                            new LocalPosition(position.getCommittedOffset(), LocalPosition.Kind.EXACT),
+                            lineage,
+                            position.getRecordOffset())
+                    : translateCheckpoint(position, checkpoint, lineage);
+            if (write == null) {
+                return null;
+            }
+            writesByRewinds.merge(
+                    checkpoint.version().lineage().rewinds(),
+                    write,
+                    takesFurthest(merge) ? BinaryOperator.maxBy(POSITION_ORDER) : BinaryOperator.minBy(POSITION_ORDER));
+        }
+        return Collections.min(writesByRewinds.values(), POSITION_ORDER);
+    }
+
+    @Nullable
+    LocalPosition findLocalPosition(PositionState position, Checkpoint checkpoint) {
+        return offsets.toLocal(
+                position.partition,
+                checkpoint.position(),
+                checkpoint.version().details().gaps());
+    }
+
+    private static boolean takesFurthest(MergeResult merge) {
+        return !merge.isIndependent() && merge.getKind() != CheckpointVersion.Kind.SEED;
+    }
+
+    private static boolean hasReached(Checkpoint checkpoint, Checkpoint other) {
+        List<OriginGap> gaps = checkpoint.version().details().gaps();
+        return checkpoint
+                        .version()
+                        .lineage()
+                        .rewinds()
+                        .equals(other.version().lineage().rewinds())
+                && (gaps == null || gaps.isEmpty())
+                && checkpoint.isAtOrAfter(other);
+    }
+
+    /** Translates {@code latest} or, while that is pending, an earlier checkpoint of its version. */
+    private @Nullable Write translateCheckpoint(PositionState position, Checkpoint latest, Lineage lineage) {
+        Checkpoint pending = position.getEarlierPendingCheckpoint();
+        Checkpoint translated = latest;
+        LocalPosition local = findLocalPosition(position, latest);
+        if (pending == null || !pending.version().equals(latest.version())) {
+            pending = local == null ? latest : pending;
+        } else if (local != null) {
+            pending = null;
+        } else {
+            translated = pending;
+            local = findLocalPosition(position, pending);
+            pending = local == null ? pending : latest;
+        }
+        position.recordLookup(local != null && local.kind() == LocalPosition.Kind.CLAMPED, pending);
+        if (pending != null || position.isClamped()) {
+            state.suspendPosition(position);
+        }
+        return local == null ? null : new Write(position, translated, local, lineage, position.getRecordOffset());
+    }
+}

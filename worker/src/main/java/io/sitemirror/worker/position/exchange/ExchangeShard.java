@@ -1,0 +1,30 @@
+package io.sitemirror.worker.position.exchange;
+
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.position.state.ShardState;
+import org.jspecify.annotations.Nullable;
+
+/** What the connections to other sites need of a position shard. */
+public interface ExchangeShard {
+    ShardId getId();
+
+    ShardState getState();
+
+    CheckpointInbox getInbox();
+
+    boolean isRunning();
+
+    /** Returns whether another site may hold checkpoints of this site that the shard has lost. */
+    boolean isReturnPending();
+
+    /** Returns the only site from which no checkpoints arrive, or null. */
+    @Nullable
+    String getDarkSite();
+
+    long getMaxSilenceMs();
+
+    /** Returns the latest time at which all local commits are known to have been read. */
+    long getCaughtUpNanos();
+
+    void startCatchUp();
+}

@@ -1,0 +1,182 @@
+package io.sitemirror.worker.position.ingest;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.MergeResult;
+import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.ShardState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+
+/** Gives a start position to partitions that a group may read but has not committed, where it would start at the end. */
+final class Seeder {
+    /**
+     * A group that lacks commits in more partitions of a topic than this, and in more than half of them, is taken to read
+     * only a part of the topic. A seed costs as much as a position; see journal/position-speed.md.
+     */
+    private static final int MIN_SEED_LIMIT = 8;
+
+    private static final int MAX_SEEDS_PER_SHARD = 20_000;
+
+    /** A group that needs no more seeds than this gets them even if other groups have exhausted the limit. */
+    private static final int GUARANTEED_SEED_COUNT = 100;
+
+    /** Why a topic is seeded. Only {@code INFERRED} seeds are committed at the site that makes them. */
+    private enum Reason {
+        SUBSCRIBED,
+        ASSIGNED,
+        INFERRED
+    }
+
+    private final ShardState state;
+
+    Seeder(ShardState state) {
+        this.state = state;
+    }
+
+    /** Seeds the queued groups, and passes each to {@code onSeeded}. */
+    void seedGroups(Consumer<GroupState> onSeeded) {
+        Map<String, Integer> previousPartitionCounts = state.takePreviousPartitionCounts();
+        if (state.groupsToSeed.isEmpty()) {
+            return;
+        }
+        Map<String, List<String>> topicsByPattern = new HashMap<>();
+        for (GroupState group : ShardState.drainQueue(state.groupsToSeed)) {
+            // A group that never commits chooses its start at every restart, and does so at another site too.
+            Map<TopicPartition, Reason> seeds = group.included && group.hasCommit()
+                    ? findSeeds(
+                            group, findTopics(group, previousPartitionCounts, topicsByPattern), previousPartitionCounts)
+                    : Map.of();
+            boolean exceeded =
+                    seeds.size() > GUARANTEED_SEED_COUNT && state.getSeedCount() + seeds.size() > MAX_SEEDS_PER_SHARD;
+            group.setExceededSeedLimit(
+                    exceeded
+                            ? "The group has no commit in " + seeds.size()
+                                    + " partitions. They get no start position, because one"
+                                    + " partition of __consumer_offsets is limited to " + MAX_SEEDS_PER_SHARD
+                                    + " seeds."
+                            : null);
+            if (!exceeded) {
+                seeds.forEach((partition, reason) -> seedPartition(group, partition, reason));
+            }
+            onSeeded.accept(group);
+        }
+    }
+
+    private Map<String, Reason> findTopics(
+            GroupState group, Map<String, Integer> previousPartitionCounts, Map<String, List<String>> topicsByPattern) {
+        MirrorScope scope = state.getScope();
+        Map<String, Reason> topics = new TreeMap<>();
+        Map<String, Integer> commitCounts = new HashMap<>();
+        Set<String> ownTopics = new HashSet<>();
+        Set<String> patterns = new HashSet<>(group.getPatterns());
+        for (PositionState position : group.positions.values()) {
+            MergeResult merge = position.mergeVersions();
+            String topic = position.partition.topic();
+            if (merge.getKind() == CheckpointVersion.Kind.COMMIT) {
+                List<String> commitPatterns = merge.winners().get(0).details().patterns();
+                commitCounts.merge(topic, 1, Integer::sum);
+                if (commitPatterns != null) {
+                    patterns.addAll(commitPatterns);
+                    topics.put(topic, Reason.INFERRED);
+                }
+                if (position.hasOwnCommit()) {
+                    ownTopics.add(topic);
+                }
+            }
+        }
+        commitCounts.forEach((name, commitCount) -> {
+            MirrorScope.Topic topic = scope.topics().get(name);
+            int previousCount = previousPartitionCounts.getOrDefault(name, 0);
+            if (topic != null
+                    && (previousCount > 0 ? previousCount : topic.partitionCount()) - commitCount
+                            <= Math.max(commitCount, MIN_SEED_LIMIT)) {
+                topics.put(name, ownTopics.contains(name) ? Reason.ASSIGNED : Reason.INFERRED);
+            }
+        });
+        group.getTopicsToSeed().forEach(name -> topics.put(name, Reason.SUBSCRIBED));
+        for (String name : List.copyOf(topics.keySet())) {
+            // A classic consumer does not reveal its pattern, which is presumed to match a further origin of its topic.
+            List<String> unread = scope.findNamesakes(name).stream()
+                    .filter(other -> !topics.containsKey(other))
+                    .toList();
+            unread.stream()
+                    .filter(other -> unread.size() == 1 || previousPartitionCounts.getOrDefault(other, -1) == 0)
+                    .forEach(other -> topics.put(other, Reason.INFERRED));
+        }
+        for (String pattern : patterns) {
+            topicsByPattern
+                    .computeIfAbsent(pattern, this::findMatchingTopics)
+                    .forEach(name -> topics.putIfAbsent(name, Reason.INFERRED));
+        }
+        return topics;
+    }
+
+    private List<String> findMatchingTopics(String expression) {
+        try {
+            return state.getScope().topics().keySet().stream()
+                    .filter(Pattern.compile(expression)::matches)
+                    .toList();
+        } catch (PatternSyntaxException e) {
+            // Brokers use the same library and reject such a subscription.
+            return List.of();
+        }
+    }
+
+    private Map<TopicPartition, Reason> findSeeds(
+            GroupState group, Map<String, Reason> topics, Map<String, Integer> previousPartitionCounts) {
+        Map<TopicPartition, Reason> seeds = new LinkedHashMap<>();
+        boolean restored = group.takeRestored();
+        topics.forEach((name, reason) -> {
+            MirrorScope.Topic topic = state.getScope().topics().get(name);
+            int firstNewIndex = previousPartitionCounts.getOrDefault(name, Integer.MAX_VALUE);
+            for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
+                TopicPartition partition = new TopicPartition(name, index);
+                PositionState position = group.positions.get(partition);
+                // Only a subscription replaces an offset that expired or was deleted.
+                if (position == null
+                        || (position.getCommittedOffset() == PositionState.NO_OFFSET
+                                && (reason == Reason.SUBSCRIBED || index >= firstNewIndex || !position.hasCheckpoints())
+                                && position.mergeVersions().getKind() == CheckpointVersion.Kind.RETIRED)) {
+                    seeds.put(
+                            partition,
+                            (index >= firstNewIndex || (restored && position == null)) ? Reason.INFERRED : reason);
+                }
+            }
+        });
+        return seeds;
+    }
+
+    private void seedPartition(GroupState group, TopicPartition partition, Reason reason) {
+        PositionState position = state.findOrCreatePosition(group.name, partition);
+        if (position == null) {
+            return;
+        }
+        Uuid topicId = Objects.requireNonNull(state.getScope().topics().get(partition.topic()))
+                .originId();
+        CheckpointVersion version = state.createSeedVersion(position, reason == Reason.INFERRED);
+        if (reason != Reason.INFERRED
+                && position.isSubscribed()
+                && state.getScope().startsAtLatest(group.name)) {
+            state.addLogEndSeed(position, version);
+        } else {
+            state.setLocalCheckpoint(
+                    position,
+                    new Checkpoint(version, new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0), ""));
+        }
+    }
+}

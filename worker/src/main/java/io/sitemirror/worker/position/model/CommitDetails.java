@@ -1,0 +1,62 @@
+package io.sitemirror.worker.position.model;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.proto.CheckpointGeneration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rarely changing facts that other sites need about a commit.
+ *
+ * @param patterns the subscription's broker-side patterns; null if no member subscribed to the topic
+ * @param exact see {@link ConvertedCommit}
+ * @param gaps see {@link ConvertedCommit}
+ */
+public record CommitDetails(
+        @Nullable List<String> patterns,
+        boolean exact,
+        @Nullable List<OriginGap> gaps) {
+    public static final CommitDetails UNKNOWN = new CommitDetails(null, true, null);
+
+    public CommitDetails withConversion(ConvertedCommit converted) {
+        return new CommitDetails(patterns, converted.exact(), converted.gaps());
+    }
+
+    static CommitDetails fromProto(CheckpointGeneration message) {
+        return new CommitDetails(
+                message.getSubscribed() ? List.copyOf(message.getPatternsList()) : null,
+                !message.getInexact(),
+                message.getOnCopy()
+                        ? message.getGapsList().stream()
+                                .map(gap -> new OriginGap(decodePoint(gap.getStart()), decodePoint(gap.getEnd())))
+                                .toList()
+                        : null);
+    }
+
+    void writeTo(CheckpointGeneration.Builder message) {
+        message.setInexact(!exact);
+        if (patterns != null) {
+            message.setSubscribed(true).addAllPatterns(patterns);
+        }
+        if (gaps != null) {
+            message.setOnCopy(true);
+            gaps.forEach(gap -> message.addGaps(CheckpointGeneration.Gap.newBuilder()
+                    .setStart(encodePoint(gap.start()))
+                    .setEnd(encodePoint(gap.end()))));
+        }
+    }
+
+    private static OriginPosition decodePoint(CheckpointGeneration.Point point) {
+        return new OriginPosition(TopicIds.fromProto(point.getTopicId()), point.getLeaderEpoch(), point.getOffset());
+    }
+
+    private static CheckpointGeneration.Point.Builder encodePoint(OriginPosition position) {
+        return CheckpointGeneration.Point.newBuilder()
+                .setTopicId(TopicIds.toProto(position.topicId()))
+                .setLeaderEpoch(position.leaderEpoch())
+                .setOffset(position.offset());
+    }
+}
