@@ -22,7 +22,9 @@ public final class TimestampSearch {
 
     private TimestampSearch() {}
 
-    /** Returns each partition's first record offset with a timestamp of at least {@code timestampMs}, or else its end. */
+    /**
+     * Returns each partition's first record offset with a timestamp of at least {@code timestampMs}, or else its end.
+     */
     public static Map<TopicPartition, Long> findOffsets(
             Consumer<byte[], byte[]> consumer, List<TopicPartition> partitions, long timestampMs) {
         Map<TopicPartition, Long> offsets = new HashMap<>(consumer.endOffsets(partitions));

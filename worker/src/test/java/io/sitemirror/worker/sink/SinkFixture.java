@@ -106,7 +106,9 @@ final class SinkFixture {
         return worker;
     }
 
-    /** Passes each transaction request's method name and arguments to {@code filter}, which decides whether to send it. */
+    /**
+     * Passes each transaction request's method name and arguments to {@code filter}, which decides whether to send it.
+     */
     void interceptTransactions(BiPredicate<String, Object[]> filter) {
         contextDecorator = context -> new SinkContext(
                 context.scheduler(),

@@ -27,7 +27,9 @@ public record Divergence(
                 : record.leaderEpoch() < reported.leaderEpoch();
     }
 
-    /** A new replica learns the epochs from the batches that it fetches, so it lacks one that compaction has emptied. */
+    /**
+     * A new replica learns the epochs from the batches that it fetches, so it lacks one that compaction has emptied.
+     */
     boolean mayLackOnlyTheEpoch() {
         return !mayReuseEpochs() && reported.offset() == previous.offset();
     }

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides from the copy where a partition continues after a {@link Divergence}. See journal/restored-origin.md. */
 public final class DivergenceResolver implements Cancellable {
-    /** The offsets that sinks have written, whether the topic is compacted, and the last record at the fence, which the copy may no longer have. */
+    /**
+     * The offsets that sinks have written, whether the topic is compacted, and the last record at the fence, which the
+     * copy may no longer have.
+     */
     public record Copy(
             long startOffset,
             long endOffset,

@@ -19,11 +19,14 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the last copied record that belongs to the origin's current history, by an exponential and then binary search from
+ * Finds the last copied record that belongs to the origin's current history, by an exponential and then binary search
+ * from
  * the copy's end.
  *
- * <p>The origin cannot name that record. After a second unclean election, its common epoch can end later than it did in the
- * history that was copied, and continuing at the reported offset would skip the restored records. If epochs may have been
+ * <p>The origin cannot name that record. After a second unclean election, its common epoch can end later than it did in
+ * the
+ * history that was copied, and continuing at the reported offset would skip the restored records. If epochs may have
+ * been
  * reused, each examined record is compared with the origin's.
  */
 final class DivergenceSearch implements LogListener, Cancellable {

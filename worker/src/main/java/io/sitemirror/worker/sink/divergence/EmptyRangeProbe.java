@@ -5,7 +5,10 @@ import io.sitemirror.worker.feed.RecordBlock;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Finds whether the origin's log reaches {@code end} without a record after {@code start}. The result is then {@code end}. */
+/**
+ * Finds whether the origin's log reaches {@code end} without a record after {@code start}. The result is then {@code
+ * end}.
+ */
 final class EmptyRangeProbe extends OriginProbe {
     private final OriginPosition end;
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Write the marker of the {@link FencePlan}.
- *   <li>Read from the {@link StoredTail} up to that marker. If there is none, or the log no longer has it, read from the
+ *   <li>Read from the {@link StoredTail} up to that marker. If there is none, or the log no longer has it, read from
+ *     the
  *       predecessor of the last copied batch, in growing windows.
  *   <li>Commit and read a marker of each backfill ID that is still at epoch 0 in that range. If a part of the range
  *       is gone, do that for the backfill IDs of the most recent epochs.
@@ -42,7 +43,8 @@ public final class FenceScan extends LogScan {
      *
      * @param ownEpochUnshared whether the session's own marker started the epoch, and no other owner has claimed it
      * @param producer writes the first batch
-     * @param end the position after the last fence marker, where no earlier session can append, except one batch after a claim
+     * @param end the position after the last fence marker, where no earlier session can append, except one batch after
+     *     a claim
      * @param lastRecord the last copied record, if the log or the offset syncs have it
      * @param writers the writers of the fence markers
      * @param deletedEndOffset the log start if retention has deleted entries that a sink may have written, otherwise 0

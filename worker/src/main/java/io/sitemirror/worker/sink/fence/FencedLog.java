@@ -30,10 +30,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariants:
  *
  * <ul>
- *   <li>Every entry below {@code end} has been appended or read here. An acknowledgement at another offset, a failure, a
+ *   <li>Every entry below {@code end} has been appended or read here. An acknowledgement at another offset, a failure,
+ *     a
  *       new leader epoch and a failed check of the {@link KnownLogEnd} each cause a {@link GapScan}.
  *   <li>The primary ID writes only recent timestamps. After the first other batch, the backfill ID writes all batches.
- *   <li>A batch with an unknown outcome is sent again only while the broker is certain to deduplicate it: unchanged, with
+ *   <li>A batch with an unknown outcome is sent again only while the broker is certain to deduplicate it: unchanged,
+ *     with
  *       the primary ID and a recent timestamp. Otherwise the session ends, and its successor fences the attempt.
  *   <li>The first batch after a {@link PartitionClaim} counts only once it has been read, because the broker also
  *       acknowledges it if a predecessor's batch has the same sequences.
@@ -58,7 +60,10 @@ public final class FencedLog implements AppendListener {
         /** The pending batch is in the log. {@link #onIdle} follows. */
         void onRecordsAppended(ProduceBatch batch, long baseOffset);
 
-        /** All records below {@code endOffset} have been reported; {@code leaderEpoch} is at most that of the last entry. */
+        /**
+         * All records below {@code endOffset} have been reported; {@code leaderEpoch} is at most that of the last
+         * entry.
+         */
         void onIdle(long endOffset, int leaderEpoch);
 
         void onFailure(KafkaException error);
@@ -257,7 +262,9 @@ public final class FencedLog implements AppendListener {
         }
     }
 
-    /** Reads the log after {@code end}. {@code acknowledgedOffset} is the broker's answer to the pending batch, or -1. */
+    /**
+     * Reads the log after {@code end}. {@code acknowledgedOffset} is the broker's answer to the pending batch, or -1.
+     */
     private void scanLog(long acknowledgedOffset) {
         scan = startScan(primary, sequenceShared, result -> onScanned(result, acknowledgedOffset));
     }

@@ -154,7 +154,10 @@ final class GapScan extends LogScan {
         openCursor(knownEndConfirmed ? knownEnd : LogPosition.ofOffset(knownEnd.offset() - 1));
     }
 
-    /** A new leader's high watermark can be below acknowledged records. Until it is not, only ListOffsets fails (KIP-207). */
+    /**
+     * A new leader's high watermark can be below acknowledged records. Until it is not, only ListOffsets fails
+     * (KIP-207).
+     */
     private void awaitHighWatermark() {
         highWatermarkAwaited = true;
         setRead(scope.findHighWatermark(unused -> startReading()));

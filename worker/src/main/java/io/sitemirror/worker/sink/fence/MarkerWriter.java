@@ -45,7 +45,9 @@ public final class MarkerWriter {
         /** Skips epoch 0, so that its batches differ from those of a backfill ID. */
         PRIMARY,
         BACKFILL,
-        /** Aborts its transactions. They cover many shards, so they need no permit of the {@link TransactionLimiter}. */
+        /**
+         * Aborts its transactions. They cover many shards, so they need no permit of the {@link TransactionLimiter}.
+         */
         CLAIM
     }
 
@@ -88,7 +90,10 @@ public final class MarkerWriter {
         return requireNonNull(identity);
     }
 
-    /** Runs {@code callback} when the identity is known, which may be inside this call, unless {@code isCancelled} by then. */
+    /**
+     * Runs {@code callback} when the identity is known, which may be inside this call, unless {@code isCancelled} by
+     * then.
+     */
     void awaitIdentity(BooleanSupplier isCancelled, Runnable callback, Consumer<KafkaException> onError) {
         if (identity == null) {
             identityWaiters.add(new IdentityWaiter(isCancelled, callback, onError));
@@ -155,7 +160,9 @@ public final class MarkerWriter {
         });
     }
 
-    /** Commits a transaction without partitions, which writes no marker but keeps the coordinator from expiring the ID. */
+    /**
+     * Commits a transaction without partitions, which writes no marker but keeps the coordinator from expiring the ID.
+     */
     void renewTransactionalId() {
         if (!isWaiting()) {
             busy = true;

@@ -88,7 +88,9 @@ final class PartitionClaim implements Cancellable {
                 .schedule(markerTimeout.nextDelay().dividedBy(TIMEOUT_TO_BACKOFF_RATIO), this::startAttempt);
     }
 
-    /** Finds the primary producer ID, and then writes the marker of a transactional ID that has none in this partition. */
+    /**
+     * Finds the primary producer ID, and then writes the marker of a transactional ID that has none in this partition.
+     */
     private final class Attempt implements Cancellable {
         private final Scheduler scheduler = scope.context().scheduler;
         private final int leaderEpoch;

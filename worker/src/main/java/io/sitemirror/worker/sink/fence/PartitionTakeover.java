@@ -80,7 +80,9 @@ public final class PartitionTakeover implements Cancellable {
         timer.cancel();
     }
 
-    /** Copying continues after the adopted records, so it would leave a gap. A marker would hide that from a successor. */
+    /**
+     * Copying continues after the adopted records, so it would leave a gap. A marker would hide that from a successor.
+     */
     private void checkAdoptedEnd() {
         operation = scope.findHighWatermark(endOffset -> {
             if (endOffset >= adoptedEndOffset) {

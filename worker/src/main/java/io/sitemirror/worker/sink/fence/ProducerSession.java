@@ -34,7 +34,9 @@ public final class ProducerSession {
     private boolean rotating;
     private boolean closed;
 
-    /** Starts a session. With {@code claimsFirst}, its takeovers share claim transactions with those of other shards. */
+    /**
+     * Starts a session. With {@code claimsFirst}, its takeovers share claim transactions with those of other shards.
+     */
     public ProducerSession(
             FenceContext context,
             SinkShardId shard,

@@ -17,7 +17,9 @@ public record SinkShardId(String origin, int index) {
         return getTransactionalId() + ".backfill-" + primaryProducerId + "-" + primaryEpoch;
     }
 
-    /** Returns an unused transactional ID for a {@link PartitionClaim}. It writes no records, so no successor needs it. */
+    /**
+     * Returns an unused transactional ID for a {@link PartitionClaim}. It writes no records, so no successor needs it.
+     */
     String createClaimId() {
         return getTransactionalId() + ".claim-" + Uuid.randomUuid();
     }
