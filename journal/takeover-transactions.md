@@ -36,3 +36,14 @@ Single runs of `bench failures` on a machine that other work kept busy, with oth
 |---|---|---|
 | a0effeb, 5 | 7.3 s | 3.7x |
 | Shortly before 3dfe155, 3 | 7.6 s | 1.3x |
+| f973c8f, 5, at a load average of 270-410 on 32 cores | 51.5 s; the coordinators took 20 s to load | The run timed out |
+
+On separate machines with three brokers, one run each:
+
+| Build | Longest copy stall | Slowest transaction |
+|---|---|---|
+| a0effeb | 28.9 s | 2.2x |
+| a12d0af | **12.9 s**, against a target of 10 s | 1.03x |
+
+The three takeovers took 7.6-9.2 s. The logged partitions waited for a claim ID's incomplete transaction, and no session restarted. The logs do not
+show whether their marker was queued, or whether they had missed the ID's first transaction. Collecting partitions for longer before that one was not tried.

@@ -28,11 +28,6 @@ public final class PreparedTransactionMonitor {
         return transaction;
     }
 
-    /** Returns {@link #getTransaction} if it was prepared at a time after {@code afterNanos} and at one before {@code beforeNanos}, or null. */
-    public @Nullable PreparedTransaction findTransaction(long afterNanos, long beforeNanos) {
-        return lastRequestNanos > afterNanos && firstSeenNanos < beforeNanos ? transaction : null;
-    }
-
     /** Returns for how long {@link #getTransaction} is known to have been prepared, or 0 if it is null. */
     public long getPreparedNanos() {
         return transaction == null ? 0 : Math.max(0, lastRequestNanos - firstSeenNanos);
