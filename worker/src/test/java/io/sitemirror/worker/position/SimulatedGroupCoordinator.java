@@ -202,15 +202,17 @@ final class SimulatedGroupCoordinator {
         @Override
         public void commitMetadata(
                 String group,
-                TopicPartition partition,
-                String metadata,
+                Map<TopicPartition, String> metadata,
                 Runnable onSuccess,
                 Consumer<KafkaException> onFailure) {
             cluster.sendWrite(
                     process,
                     getPartition(GroupRecord.TOPIC, group),
                     () -> getWritableLog(group)
-                            .appendRecords(List.of(createCommit(group, partition, new OffsetAndMetadata(0, metadata)))),
+                            .appendRecords(metadata.entrySet().stream()
+                                    .map(entry -> createCommit(
+                                            group, entry.getKey(), new OffsetAndMetadata(0, entry.getValue())))
+                                    .toList()),
                     cluster.delayByReplication(process, offset -> onSuccess.run()),
                     onFailure);
         }

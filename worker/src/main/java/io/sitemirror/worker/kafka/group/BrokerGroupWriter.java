@@ -118,17 +118,18 @@ public final class BrokerGroupWriter implements GroupWriter {
     @Override
     public void commitMetadata(
             String group,
-            TopicPartition partition,
-            String metadata,
+            Map<TopicPartition, String> metadata,
             Runnable onSuccess,
             Consumer<KafkaException> onFailure) {
         OffsetCommitRequestData data = new OffsetCommitRequestData()
                 .setGroupId(group)
                 .setTopics(List.of(new OffsetCommitRequestTopic()
-                        .setName(partition.topic())
-                        .setPartitions(List.of(new OffsetCommitRequestPartition()
-                                .setPartitionIndex(partition.partition())
-                                .setCommittedMetadata(metadata)))));
+                        .setName(GroupRecord.TOPIC)
+                        .setPartitions(metadata.entrySet().stream()
+                                .map(entry -> new OffsetCommitRequestPartition()
+                                        .setPartitionIndex(entry.getKey().partition())
+                                        .setCommittedMetadata(entry.getValue()))
+                                .toList())));
         sendToCoordinator(
                 group,
                 OffsetCommitRequest.Builder.forTopicNames(data),

@@ -169,8 +169,7 @@ public final class ShardClaim {
                     .execute(() -> context.commitWriter()
                             .commitMetadata(
                                     session.getControlGroup(),
-                                    session.getShard().getOffsetsPartition(),
-                                    metadata,
+                                    Map.of(session.getShard().getOffsetsPartition(), metadata),
                                     () -> context.scheduler()
                                             .execute(session.guardTask(() -> finishRequest(metadata, null))),
                                     error -> context.scheduler()
