@@ -202,17 +202,15 @@ final class SimulatedGroupCoordinator {
         @Override
         public void commitMetadata(
                 String group,
-                Map<TopicPartition, String> metadata,
+                TopicPartition partition,
+                String metadata,
                 Runnable onSuccess,
                 Consumer<KafkaException> onFailure) {
             cluster.sendWrite(
                     process,
                     getPartition(GroupRecord.TOPIC, group),
                     () -> getWritableLog(group)
-                            .appendRecords(metadata.entrySet().stream()
-                                    .map(entry -> createCommit(
-                                            group, entry.getKey(), new OffsetAndMetadata(0, entry.getValue())))
-                                    .toList()),
+                            .appendRecords(List.of(createCommit(group, partition, new OffsetAndMetadata(0, metadata)))),
                     cluster.delayByReplication(process, offset -> onSuccess.run()),
                     onFailure);
         }

@@ -118,18 +118,17 @@ public final class BrokerGroupWriter implements GroupWriter {
     @Override
     public void commitMetadata(
             String group,
-            Map<TopicPartition, String> metadata,
+            TopicPartition partition,
+            String metadata,
             Runnable onSuccess,
             Consumer<KafkaException> onFailure) {
         OffsetCommitRequestData data = new OffsetCommitRequestData()
                 .setGroupId(group)
                 .setTopics(List.of(new OffsetCommitRequestTopic()
-                        .setName(GroupRecord.TOPIC)
-                        .setPartitions(metadata.entrySet().stream()
-                                .map(entry -> new OffsetCommitRequestPartition()
-                                        .setPartitionIndex(entry.getKey().partition())
-                                        .setCommittedMetadata(entry.getValue()))
-                                .toList())));
+                        .setName(partition.topic())
+                        .setPartitions(List.of(new OffsetCommitRequestPartition()
+                                .setPartitionIndex(partition.partition())
+                                .setCommittedMetadata(metadata)))));
         sendToCoordinator(
                 group,
                 OffsetCommitRequest.Builder.forTopicNames(data),

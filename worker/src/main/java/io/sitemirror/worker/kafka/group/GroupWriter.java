@@ -36,7 +36,11 @@ public interface GroupWriter {
 
     /** Commits {@code metadata} with offset 0, outside a transaction, for a group without members. */
     void commitMetadata(
-            String group, Map<TopicPartition, String> metadata, Runnable onSuccess, Consumer<KafkaException> onFailure);
+            String group,
+            TopicPartition partition,
+            String metadata,
+            Runnable onSuccess,
+            Consumer<KafkaException> onFailure);
 
     /** Fetches the metadata of a committed offset, which is empty if there is none. */
     void fetchMetadata(

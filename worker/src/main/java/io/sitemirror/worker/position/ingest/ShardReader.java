@@ -10,7 +10,6 @@ import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.proto.StoredShardProgress;
-import io.sitemirror.worker.topic.TopicNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,6 +170,6 @@ public final class ShardReader {
         if (control) {
             claim.applyRecord(record);
         }
-        return record.group().startsWith(TopicNames.INTERNAL_PREFIX);
+        return control;
     }
 }

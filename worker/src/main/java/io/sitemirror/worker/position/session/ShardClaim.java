@@ -169,7 +169,8 @@ public final class ShardClaim {
                     .execute(() -> context.commitWriter()
                             .commitMetadata(
                                     session.getControlGroup(),
-                                    Map.of(session.getShard().getOffsetsPartition(), metadata),
+                                    session.getShard().getOffsetsPartition(),
+                                    metadata,
                                     () -> context.scheduler()
                                             .execute(session.guardTask(() -> finishRequest(metadata, null))),
                                     error -> context.scheduler()

@@ -27,7 +27,7 @@ final class StateRecords {
 
     private StateRecords() {}
 
-    static void putProducerIds(ControlGroupStore partition, Set<Long> producerIds) {
+    static void putProducerIds(FencedPartition partition, Set<Long> producerIds) {
         ByteBuffer value = ByteBuffer.allocate(Long.BYTES * producerIds.size());
         producerIds.forEach(value::putLong);
         partition.putValue(PRODUCERS_KEY, ByteString.copyFrom(value.flip()));
@@ -41,7 +41,7 @@ final class StateRecords {
                 .toList();
     }
 
-    static void putRecord(ControlGroupStore partition, KeyValue record) {
+    static void putRecord(FencedPartition partition, KeyValue record) {
         partition.putValue(
                 KEY_PREFIX.concat(ByteString.copyFrom(record.key())),
                 record.value() == null ? null : UnsafeByteOperations.unsafeWrap(record.value()));

@@ -39,12 +39,13 @@ public final class StateStore {
     private final ShardSession session;
     private final ShardClaim claim;
     private final ShardState state;
-    private final ControlGroupStore partition;
+    private final FencedPartition partition;
     private final ClampedStore clampedStore;
     private @Nullable Snapshot pendingSnapshot;
     private StoredShardProgress durableProgress = StoredShardProgress.getDefaultInstance();
     private long snapshotNanos;
     private long clampedRevision;
+    private boolean legacyRecordsDeleted;
 
     /**
      * Creates a store.
@@ -63,7 +64,12 @@ public final class StateStore {
         this.claim = claim;
         this.state = state;
         this.clampedStore = clampedStore;
-        partition = new ControlGroupStore(session, content -> restoreState(content, onLoaded), onStored);
+        partition = new FencedPartition(
+                session,
+                session.getShard().getStatePartition(),
+                StateRecords.CLAIM_KEY,
+                content -> restoreState(content, onLoaded),
+                onStored);
     }
 
     public void startLoading() {
@@ -80,6 +86,11 @@ public final class StateStore {
             }
             pendingSnapshot.onDurable().run();
             pendingSnapshot = null;
+        }
+        if (!legacyRecordsDeleted && partition.isDurable() && !session.hasLegacyWorkers()) {
+            legacyRecordsDeleted = true;
+            partition.deleteKeys(StateRecords::isLegacyKey);
+            partition.sendChanges();
         }
         if (!partition.isDurable() || !clampedStore.isLoaded() || !(progressChanged || isSnapshotDue())) {
             return;
@@ -129,7 +140,9 @@ public final class StateStore {
                     "Cannot decode " + session.getShard().getStatePartition() + ": " + e.getMessage(), e));
             return;
         }
-
+        if (StateRecords.isLegacyState(content)) {
+            StateRecords.copyLegacyRecords(content, partition);
+        }
         Set<Long> producerIds = new LinkedHashSet<>(content.transactionalProducerIds());
         if (progress.hasStandbyProducerId()) {
             producerIds.add(progress.getStandbyProducerId());

@@ -171,8 +171,8 @@ class BrokerGroupWriterIT {
                 .ignoreExceptions()
                 .until(() -> fetchMetadata(key).isEmpty());
 
-        runOnEventLoop(result -> writer.commitMetadata(
-                group, Map.of(key, "claim"), () -> result.complete(null), result::completeExceptionally));
+        runOnEventLoop(result ->
+                writer.commitMetadata(group, key, "claim", () -> result.complete(null), result::completeExceptionally));
 
         assertThat(fetchMetadata(key)).isEqualTo("claim");
     }
