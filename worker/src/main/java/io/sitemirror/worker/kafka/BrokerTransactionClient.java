@@ -47,7 +47,7 @@ public final class BrokerTransactionClient implements TransactionClient {
 
     private final KafkaEventLoop eventLoop;
     private final CoordinatorClient coordinators;
-    private final Map<Integer, ConnectionPool> pools = new HashMap<>();
+    private final ConnectionPool pool = new ConnectionPool(ConnectionRange.TRANSACTION);
     private final int timeoutMs;
 
     public BrokerTransactionClient(KafkaEventLoop eventLoop) {
@@ -202,18 +202,7 @@ public final class BrokerTransactionClient implements TransactionClient {
         }
 
         void send() {
-            // A request that waits for a failed replica blocks its connection until the failover.
-            ConnectionPool pool = pools.computeIfAbsent(
-                    coordinators.getCoordinatorId(transactionalId),
-                    unused -> new ConnectionPool(ConnectionRange.TRANSACTION));
-            int connectionIndex = pool.acquireConnection();
-            coordinators.send(
-                    transactionalId,
-                    connectionIndex,
-                    request,
-                    timeoutMs,
-                    pool.releaseBefore(connectionIndex, this::onResponse),
-                    pool.releaseBefore(connectionIndex, onMissingResponse));
+            coordinators.send(transactionalId, pool, request, timeoutMs, this::onResponse, onMissingResponse);
         }
 
         private void onResponse(R response) {

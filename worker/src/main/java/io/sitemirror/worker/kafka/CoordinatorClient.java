@@ -53,7 +53,45 @@ public final class CoordinatorClient {
             int timeoutMs,
             Consumer<R> onResponse,
             Consumer<KafkaException> onFailure) {
-        IntConsumer onCoordinator = brokerId -> brokers.send(
+        findCoordinator(
+                key,
+                brokerId -> sendToBroker(key, brokerId, connectionIndex, request, timeoutMs, onResponse, onFailure),
+                onFailure);
+    }
+
+    /** Like the other {@code send}, on a connection of {@code pool}, which is selected once the coordinator is known. */
+    public <R extends AbstractResponse> void send(
+            String key,
+            ConnectionPool pool,
+            AbstractRequest.Builder<?> request,
+            int timeoutMs,
+            Consumer<R> onResponse,
+            Consumer<KafkaException> onFailure) {
+        findCoordinator(
+                key,
+                brokerId -> pool.acquireConnection(
+                        brokerId,
+                        key,
+                        lease -> sendToBroker(
+                                key,
+                                brokerId,
+                                lease.connectionIndex(),
+                                request,
+                                timeoutMs,
+                                lease.releaseBefore(onResponse),
+                                lease.releaseBefore(onFailure))),
+                onFailure);
+    }
+
+    private <R extends AbstractResponse> void sendToBroker(
+            String key,
+            int brokerId,
+            int connectionIndex,
+            AbstractRequest.Builder<?> request,
+            int timeoutMs,
+            Consumer<R> onResponse,
+            Consumer<KafkaException> onFailure) {
+        brokers.send(
                 brokerId,
                 connectionIndex,
                 request,
@@ -70,6 +108,9 @@ public final class CoordinatorClient {
                     coordinatorIds.remove(key);
                     onFailure.accept(failure);
                 });
+    }
+
+    private void findCoordinator(String key, IntConsumer onCoordinator, Consumer<KafkaException> onFailure) {
         Integer brokerId = coordinatorIds.get(key);
         if (brokerId != null && !contradictsMetadata(key, brokerId)) {
             onCoordinator.accept(brokerId);

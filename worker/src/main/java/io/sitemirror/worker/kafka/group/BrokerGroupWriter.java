@@ -36,7 +36,6 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommi
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
@@ -73,8 +72,8 @@ public final class BrokerGroupWriter implements GroupWriter {
     private final KafkaEventLoop eventLoop;
     private final BrokerClient brokers;
     private final CoordinatorClient coordinators;
-    private final Map<Integer, ConnectionPool> pools = new HashMap<>();
-    private final Map<Integer, ConnectionPool> statePools = new HashMap<>();
+    private final ConnectionPool commitPool = new ConnectionPool(ConnectionRange.GROUP_WRITE);
+    private final ConnectionPool statePool = new ConnectionPool(ConnectionRange.PRODUCE);
 
     private final CoordinatorReplicaCache replicaCache;
 
@@ -112,7 +111,7 @@ public final class BrokerGroupWriter implements GroupWriter {
 
     @Override
     public boolean hasIdleConnection(String routingGroup) {
-        return getPool(coordinators.getCoordinatorId(routingGroup)).hasIdleConnection();
+        return commitPool.hasIdleConnection(coordinators.getCoordinatorId(routingGroup));
     }
 
     @Override
@@ -129,9 +128,11 @@ public final class BrokerGroupWriter implements GroupWriter {
                         .setPartitions(List.of(new OffsetCommitRequestPartition()
                                 .setPartitionIndex(partition.partition())
                                 .setCommittedMetadata(metadata)))));
-        sendToCoordinator(
+        coordinators.send(
                 group,
+                commitPool,
                 OffsetCommitRequest.Builder.forTopicNames(data),
+                brokers.getRequestTimeoutMs(),
                 requireSuccess(response -> onSuccess.run(), onFailure),
                 onFailure);
     }
@@ -151,9 +152,11 @@ public final class BrokerGroupWriter implements GroupWriter {
                 .map(result -> Objects.toString(result.metadata(), ""))
                 .findFirst()
                 .orElse(""));
-        sendToCoordinator(
+        coordinators.send(
                 group,
+                statePool,
                 OffsetFetchRequest.Builder.forTopicNames(data, false),
+                brokers.getRequestTimeoutMs(),
                 requireSuccess(onResponse, onFailure),
                 onFailure);
     }
@@ -179,14 +182,16 @@ public final class BrokerGroupWriter implements GroupWriter {
                         .setPartitionData(List.of(new PartitionProduceData()
                                 .setIndex(partition.partition())
                                 .setRecords(MemoryRecords.readableRecords(batch.encodeBytes())))));
-        ConnectionPool pool = getStatePool(leader.get().id());
-        int connectionIndex = pool.acquireConnection();
-        brokers.send(
-                leader.get().id(),
-                connectionIndex,
-                ProduceRequest.builder(data, true),
-                pool.releaseBefore(connectionIndex, requireSuccess(response -> onSuccess.run(), onAppendFailure)),
-                pool.releaseBefore(connectionIndex, onFailure));
+        int leaderId = leader.get().id();
+        statePool.acquireConnection(
+                leaderId,
+                partition,
+                lease -> brokers.send(
+                        leaderId,
+                        lease.connectionIndex(),
+                        ProduceRequest.builder(data, true),
+                        lease.releaseBefore(requireSuccess(response -> onSuccess.run(), onAppendFailure)),
+                        lease.releaseBefore(onFailure)));
     }
 
     @Override
@@ -202,36 +207,18 @@ public final class BrokerGroupWriter implements GroupWriter {
                 .ifPresentOrElse(error -> onFailure.accept(error.exception()), () -> onSuccess.accept(response));
     }
 
-    private <R extends AbstractResponse> void sendToCoordinator(
-            String group,
-            AbstractRequest.Builder<?> request,
-            Consumer<R> onResponse,
-            Consumer<KafkaException> onFailure) {
-        ConnectionPool pool = getStatePool(coordinators.getCoordinatorId(group));
-        int connectionIndex = pool.acquireConnection();
-        coordinators.send(
-                group,
-                connectionIndex,
-                request,
-                brokers.getRequestTimeoutMs(),
-                pool.releaseBefore(connectionIndex, onResponse),
-                pool.releaseBefore(connectionIndex, onFailure));
-    }
-
     private void sendCommit(
             String routingGroup,
             TxnOffsetCommitRequestData data,
             int retryCount,
             Consumer<Map<TopicPartition, KafkaException>> onResult,
             Consumer<KafkaException> onFailure) {
-        ConnectionPool pool = getPool(coordinators.getCoordinatorId(routingGroup));
-        int connectionIndex = pool.acquireConnection();
         coordinators.send(
                 routingGroup,
-                connectionIndex,
+                commitPool,
                 TxnOffsetCommitRequest.Builder.forTopicNames(data, false),
                 brokers.getRequestTimeoutMs(),
-                pool.releaseBefore(connectionIndex, (TxnOffsetCommitResponse response) -> {
+                (TxnOffsetCommitResponse response) -> {
                     if (retryCount > 0
                             && !Collections.disjoint(response.errorCounts().keySet(), TRANSIENT_REJECTIONS)) {
                         eventLoop.schedule(
@@ -240,8 +227,8 @@ public final class BrokerGroupWriter implements GroupWriter {
                     } else {
                         reportCommitResult(response, onResult, onFailure);
                     }
-                }),
-                pool.releaseBefore(connectionIndex, onFailure));
+                },
+                onFailure);
     }
 
     private static void reportCommitResult(
@@ -261,13 +248,5 @@ public final class BrokerGroupWriter implements GroupWriter {
             }
         }
         onResult.accept(rejections);
-    }
-
-    private ConnectionPool getPool(int brokerId) {
-        return pools.computeIfAbsent(brokerId, unused -> new ConnectionPool(ConnectionRange.GROUP_WRITE));
-    }
-
-    private ConnectionPool getStatePool(int brokerId) {
-        return statePools.computeIfAbsent(brokerId, unused -> new ConnectionPool(ConnectionRange.PRODUCE));
     }
 }

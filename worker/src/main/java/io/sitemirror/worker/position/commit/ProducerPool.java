@@ -69,6 +69,10 @@ public final class ProducerPool {
     }
 
     public void runTick() {
+        if (claim.isRenewing()) {
+            // The offsets partition may be the cause of the stall, and no other ID would help.
+            return;
+        }
         boolean recovered = stalledIds
                 .entrySet()
                 .removeIf(entry ->
@@ -123,10 +127,11 @@ public final class ProducerPool {
         if (completed) {
             stallCount = 0;
             stallTimeout.reset();
+            replicas.getOffsetsReplicas(session.getShard().index()).inSync().forEach(scheduler::recordBrokerSuccess);
         }
     }
 
-    /** Continues with an ID on other brokers. The timeout doubles until a transaction completes. */
+    /** Lets the next tick select an ID on other brokers. The timeout doubles until a transaction completes. */
     void replaceProducer(ShardProducer stalled) {
         stalled.renewEpoch();
         stalledIds.put(stalled.getIdIndex(), session.getNanoTime());
@@ -134,11 +139,7 @@ public final class ProducerPool {
         if (++stallCount >= STALL_COUNT_FOR_BACKOFF) {
             stallTimeout.nextDelay();
         }
-        preferred = selectProducer();
-        LOG.debug(
-                "The coordinator of {} has stalled; continuing with {}",
-                stalled.getTransactionalId(),
-                preferred.getTransactionalId());
+        LOG.debug("The coordinator of {} has stalled", stalled.getTransactionalId());
     }
 
     /** Aborts a former owner's transaction, which blocks consumers until it ends. */
@@ -161,6 +162,7 @@ public final class ProducerPool {
     private ShardProducer selectProducer() {
         List<Integer> suspectedBrokers = stalledIds.keySet().stream()
                 .flatMap(index -> getBrokers(index).stream())
+                .filter(broker -> !scheduler.isBrokerHealthy(broker))
                 .toList();
         List<Integer> suspectedCoordinators = stalledIds.keySet().stream()
                 .flatMap(index -> getBrokers(index).stream().limit(1))

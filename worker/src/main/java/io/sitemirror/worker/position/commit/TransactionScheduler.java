@@ -20,6 +20,7 @@ public final class TransactionScheduler {
     private static final Duration MIN_PERMIT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration QUEUE_DELAY_PER_TRANSACTION = Duration.ofMillis(150);
     private static final long ORDER_TOLERANCE_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long MAX_SUCCESS_AGE_NANOS = Duration.ofMillis(700).toNanos();
     private static final int LATENCY_SAMPLE_COUNT = 31;
 
     /** The longest step, from EndTxn to its marker, has two replicated writes and a fetch. */
@@ -32,6 +33,10 @@ public final class TransactionScheduler {
     private final Map<ShardId, Long> startNanosByShard = new HashMap<>();
 
     private final Set<ShardId> waitingShards = new LinkedHashSet<>();
+
+    /** By broker ID, when a transaction last completed that had a replica there. */
+    private final Map<Integer, Long> successNanosByBroker = new HashMap<>();
+
     private final Deque<Long> latenciesNanos = new ArrayDeque<>();
     private final TransactionProgress progress;
     private final Scheduler clock;
@@ -103,6 +108,16 @@ public final class TransactionScheduler {
         int queuedCount =
                 lastEndStartNanos > startNanos + ORDER_TOLERANCE_NANOS ? 0 : Math.max(0, startNanosByShard.size() - 1);
         return isStalled(startNanos, minTimeout.plus(QUEUE_DELAY_PER_TRANSACTION.multipliedBy(queuedCount)));
+    }
+
+    void recordBrokerSuccess(int brokerId) {
+        successNanosByBroker.put(brokerId, clock.getNanoTime());
+    }
+
+    /** Returns whether the broker has replicated a transaction too recently to have caused a stall. */
+    boolean isBrokerHealthy(int brokerId) {
+        return successNanosByBroker.getOrDefault(brokerId, Long.MIN_VALUE)
+                > clock.getNanoTime() - MAX_SUCCESS_AGE_NANOS;
     }
 
     private long getMedianLatencyNanos() {

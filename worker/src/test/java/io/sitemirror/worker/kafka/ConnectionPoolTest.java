@@ -1,0 +1,39 @@
+package io.sitemirror.worker.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ConnectionPoolTest {
+    @Test
+    void burstOfOneKeyLeavesConnectionsForOthers() {
+        ConnectionPool pool = new ConnectionPool(ConnectionRange.GROUP_WRITE);
+        List<Integer> stalledIndexes = new ArrayList<>();
+        List<Integer> otherIndexes = new ArrayList<>();
+
+        IntStream.range(0, 100)
+                .forEach(count ->
+                        pool.acquireConnection(1, "stalled", lease -> stalledIndexes.add(lease.connectionIndex())));
+        pool.acquireConnection(1, "other", lease -> otherIndexes.add(lease.connectionIndex()));
+
+        assertThat(stalledIndexes).hasSize(100);
+        assertThat(otherIndexes).hasSize(1).doesNotContainAnyElementsOf(stalledIndexes);
+    }
+
+    @Test
+    void requestTakesTheFirstConnectionThatBecomesIdle() {
+        ConnectionPool pool = new ConnectionPool(ConnectionRange.TRANSACTION);
+        int connectionCount = ConnectionRange.TRANSACTION.getCount();
+        List<ConnectionPool.Lease> leases = new ArrayList<>();
+        IntStream.rangeClosed(0, connectionCount).forEach(key -> pool.acquireConnection(1, key, leases::add));
+        assertThat(leases).hasSize(connectionCount);
+
+        leases.get(1).release().run();
+
+        assertThat(leases.get(connectionCount).connectionIndex())
+                .isEqualTo(leases.get(1).connectionIndex());
+    }
+}
