@@ -1,11 +1,11 @@
 package io.sitemirror.worker.kafka;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +89,8 @@ public final class ConnectionPool {
         sender.accept(new Lease(slot.connectionIndex, () -> {
             if (--slot.requestCount == 0 && !broker.waitingRequests().isEmpty()) {
                 Object nextKey = broker.waitingRequests().keySet().iterator().next();
-                Objects.requireNonNull(broker.waitingRequests().remove(nextKey)).forEach(next -> startRequest(broker, slot, nextKey, next));
+                Objects.requireNonNull(broker.waitingRequests().remove(nextKey))
+                        .forEach(next -> startRequest(broker, slot, nextKey, next));
             }
         }));
     }

@@ -32,6 +32,7 @@ import io.sitemirror.worker.position.store.StateStore;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -370,12 +371,26 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         boolean restarted =
                 Math.abs(scheduler.getCurrentTimeMillis() - progress.getRestartTimeMs()) < RESTART_WINDOW_MS;
         activity.setMinMemberLeaderEpoch(restarted ? progress.getRestartLeaderEpoch() : -1);
-        List<Write> writes = planner.planWrites();
+        List<Write> writes = planWrites();
         importProgress.beginTransaction(planner.getEvaluationCount(), state.positionsToTranslate.size());
         if (writes.isEmpty()) {
             importProgress.finishTransaction(true);
         }
         committer.commitWrites(writes, !state.positionsToTranslate.isEmpty());
+    }
+
+    /** Postpones each rewind until the unclamped value that precedes it is deleted. */
+    private List<Write> planWrites() {
+        List<Write> writes = new ArrayList<>();
+        for (Write write : planner.planWrites()) {
+            if (clampedStore.hasStaleValue(write.position(), write.checkpoint().position())) {
+                summary.setPending(write.position());
+                state.requestEvaluation(write.position());
+            } else {
+                writes.add(write);
+            }
+        }
+        return writes;
     }
 
     private StoredShardProgress advanceProgress(ShardReader reader) {

@@ -51,6 +51,7 @@ final class ShardSupervisor {
     private MirrorScope scope;
     private long sessionCount;
     private boolean assigned;
+    private long firstAssignmentNanos;
     private boolean legacyWorkersPresent = true;
     private volatile boolean importPending = true;
 
@@ -76,6 +77,8 @@ final class ShardSupervisor {
     }
 
     void setOwners(List<WorkerInfo> owners) {
+        firstAssignmentNanos =
+                assigned ? firstAssignmentNanos : context.scheduler().getNanoTime();
         assigned = true;
         updateLegacyWorkers();
         List<ShardId> assignedShards = findAssignedShards(owners);
@@ -139,6 +142,11 @@ final class ShardSupervisor {
         Task(ShardId id) {
             this.id = id;
             problem = new ShardProblem(context, id);
+            long nowNanos = context.scheduler().getNanoTime();
+            if (nowNanos - firstAssignmentNanos > STABLE_RUN_NANOS) {
+                // A worker that takes over from another has not been dark.
+                continuityDeadlineNanos = nowNanos + CONTINUITY_TIMEOUT_NANOS;
+            }
             shard = startShard();
         }
 

@@ -50,6 +50,24 @@ class CommitIsolationTest extends CommitScenario {
     }
 
     @Test
+    void unavailableClampedPartitionDelaysOnlyTheRewindOfAClampedPosition() {
+        north.setEndOffset("harbor", 2_000);
+        north.commitPosition(GROUP, "harbor", 1_500);
+        mesh.advanceSeconds(2);
+        SimulatedLog clampedLog = east.coordinator.getLog(ClampedPosition.TOPIC, GROUP);
+        clampedLog.setHealth(SimulatedLog.Health.LEADERLESS);
+
+        north.commitPosition(GROUP, "harbor", 30);
+        commitAndWait(north, 20);
+        assertPositions(20, 20, 20);
+        assertThat(east.fetchPosition(GROUP, "harbor")).isEqualTo(1_000);
+
+        clampedLog.setHealth(SimulatedLog.Health.WRITABLE);
+        mesh.advanceSeconds(2);
+        assertThat(east.fetchPosition(GROUP, "harbor")).isEqualTo(30);
+    }
+
+    @Test
     void storesAdvancesOnlyInPeriodicSnapshots() {
         SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
         long startOffset = stateLog.getEndOffset();

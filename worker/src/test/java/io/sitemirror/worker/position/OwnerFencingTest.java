@@ -126,6 +126,19 @@ class OwnerFencingTest extends CommitScenario {
     }
 
     @Test
+    void runningWorkerDoesNotTakeAnElectionDuringATakeoverForARestart() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(2);
+        east.workers.get(getShard().index()).process.kill();
+        east.coordinator.getLog(GroupRecord.TOPIC, GROUP).electLeader();
+        mesh.advanceSeconds(5);
+
+        commitAndWait(north, 110);
+
+        assertPositions(110, 100, 110);
+    }
+
+    @Test
     void restoresADeletedClaimWithoutAReload() {
         List<PositionShard> shards = getRunningShards(east);
         ShardId shard = getShard();

@@ -17,6 +17,12 @@ import java.util.Set;
  */
 public final class TransactionScheduler {
     private static final int MAX_TRANSACTION_COUNT = 32;
+    private static final int MIN_TRANSACTION_COUNT = 3;
+    private static final int INITIAL_TRANSACTION_COUNT = 6;
+
+    /** A marker has queued if it takes longer than this, and than several replicated writes. */
+    private static final long MIN_QUEUED_MARKER_NANOS = Duration.ofMillis(400).toNanos();
+
     private static final Duration MIN_PERMIT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration QUEUE_DELAY_PER_TRANSACTION = Duration.ofMillis(150);
     private static final long ORDER_TOLERANCE_NANOS = Duration.ofMillis(50).toNanos();
@@ -41,6 +47,7 @@ public final class TransactionScheduler {
     private final TransactionProgress progress;
     private final Scheduler clock;
     private long lastEndStartNanos = Long.MIN_VALUE;
+    private int transactionLimit = INITIAL_TRANSACTION_COUNT;
     private long tickNanos;
     private long resumeNanos;
 
@@ -62,12 +69,12 @@ public final class TransactionScheduler {
     /** Returns whether {@code shard} may begin a transaction. If not, it keeps its position in a FIFO queue. */
     boolean tryAcquirePermit(ShardId shard) {
         waitingShards.add(shard);
-        if (startNanosByShard.size() == MAX_TRANSACTION_COUNT) {
+        if (startNanosByShard.size() >= transactionLimit) {
             // Transactions that wait for a failed broker must not delay the other shards.
             startNanosByShard.values().removeIf(startNanos -> isStalled(startNanos, MIN_PERMIT_TIMEOUT));
         }
         if (waitingShards.stream()
-                .limit(MAX_TRANSACTION_COUNT - startNanosByShard.size())
+                .limit(Math.max(0, transactionLimit - startNanosByShard.size()))
                 .noneMatch(shard::equals)) {
             return false;
         }
@@ -97,8 +104,19 @@ public final class TransactionScheduler {
         return stalledNanos >= minTimeout.toNanos() && stalledNanos >= LATENCY_FACTOR * getMedianLatencyNanos();
     }
 
-    /** Records that a transaction has its marker, for which it sent EndTxn at {@code startNanos}. */
-    void recordMarker(long startNanos) {
+    /**
+     * Records a marker. A coordinator sends a broker one marker request at a time, so further transactions in its queue
+     * would add no throughput, and would delay those of the applications.
+     *
+     * @param startNanos when EndTxn was sent
+     * @param writeNanos how long one replicated write of the coordinator took
+     */
+    void recordMarker(long startNanos, long writeNanos) {
+        boolean queued =
+                clock.getNanoTime() - startNanos > Math.max(MIN_QUEUED_MARKER_NANOS, LATENCY_FACTOR * writeNanos);
+        transactionLimit = queued
+                ? Math.max(MIN_TRANSACTION_COUNT, transactionLimit - 1)
+                : Math.min(MAX_TRANSACTION_COUNT, transactionLimit + 1);
         lastEndStartNanos = Math.max(lastEndStartNanos, startNanos);
         recordCompletion(startNanos);
     }

@@ -73,6 +73,7 @@ final class TranslationTransaction {
     private List<Write> unresolvedWrites;
 
     private Step step;
+    private long beginDurationNanos;
     private long openNanos = -1;
     private boolean complete;
     private @Nullable KafkaException failure;
@@ -201,6 +202,7 @@ final class TranslationTransaction {
     private void sendOffsets() {
         if (step instanceof Beginning beginning) {
             context.scheduler().recordCompletion(beginning.startNanos());
+            beginDurationNanos = session.getNanoTime() - beginning.startNanos();
             CommitPipeline pipeline = new CommitPipeline(
                     session, identity, requests.createRequests(), this::applyResults, this::abandonTransaction);
             step = new Sending(pipeline, session.getNanoTime(), false);
@@ -275,7 +277,7 @@ final class TranslationTransaction {
         step = ending;
         if (ending.responseReceived() && ending.markerRead()) {
             step = new Finished();
-            context.scheduler().recordMarker(ending.startNanos());
+            context.scheduler().recordMarker(ending.startNanos(), beginDurationNanos);
             context.producers().recordTransaction(openNanos, true);
         }
     }

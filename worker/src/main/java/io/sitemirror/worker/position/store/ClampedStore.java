@@ -7,15 +7,23 @@ import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.session.WriteDelay;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the shard's partition of {@link ClampedPosition#TOPIC} equal to the unclamped values of its state. */
 public final class ClampedStore {
+    private record StaleValue(long originOffset, long replacingRevision) {}
+
     private final ShardState state;
     private final FencedPartition partition;
+
+    /** The highest origin offset that clients may still read for a position whose value was lowered or deleted. */
+    private final Map<PositionState, StaleValue> staleValues = new HashMap<>();
+
     private boolean loaded;
 
     /** {@code onStored} runs when a write has become durable. */
@@ -38,6 +46,7 @@ public final class ClampedStore {
 
     /** Writes the changes of the state, which must have been replayed. */
     public void storeChanges() {
+        staleValues.values().removeIf(stale -> partition.isDurable(stale.replacingRevision()));
         List<PositionState> changedPositions = state.clampedPositionsToStore.drain();
         if (!loaded && partition.isClaimed()) {
             loaded = true;
@@ -56,12 +65,33 @@ public final class ClampedStore {
     /** Sets the value of a translation that is about to be committed, until {@link #restoreValue}. */
     public void putValue(PositionState position, @Nullable OriginPosition unclamped, long committedOffset) {
         if (loaded) {
+            ByteString key = encodeKey(position);
+            ByteString previous = partition.findValue(key);
+            long previousOffset = previous == null
+                    ? -1
+                    : ClampedPosition.decodeValue(previous.toByteArray())
+                            .unclamped()
+                            .offset();
             partition.putValue(
-                    encodeKey(position),
+                    key,
                     unclamped == null
                             ? null
                             : ByteString.copyFrom(new ClampedPosition(unclamped, committedOffset).encodeValue()));
+            if (previousOffset > (unclamped == null ? -1 : unclamped.offset())) {
+                StaleValue stale = staleValues.get(position);
+                staleValues.put(
+                        position,
+                        new StaleValue(
+                                Math.max(previousOffset, stale == null ? -1 : stale.originOffset()),
+                                partition.getRevision()));
+            }
         }
+    }
+
+    /** Returns whether a client that starts at {@code start} could drop records because of a replaced value. */
+    public boolean hasStaleValue(PositionState position, OriginPosition start) {
+        StaleValue stale = staleValues.isEmpty() ? null : staleValues.get(position);
+        return stale != null && stale.originOffset() > start.offset();
     }
 
     /** Sets the value that the state has. */

@@ -116,6 +116,12 @@ final class FencedPartition {
         return phase instanceof Owning;
     }
 
+    /** Returns the latest value, which may not be durable yet. The partition must be claimed. */
+    @Nullable
+    ByteString findValue(ByteString key) {
+        return ((Owning) phase).values().get(key);
+    }
+
     /** Sets a value, or deletes it if {@code value} is null. The partition must be claimed. */
     void putValue(ByteString key, @Nullable ByteString value) {
         Map<ByteString, ByteString> values = ((Owning) phase).values();

@@ -34,7 +34,7 @@ public final class StateStore {
     /** Half of Kafka's default {@code delete.retention.ms}, after which a reader may miss tombstones. */
     private static final long MAX_PROGRESS_AGE_MS = Duration.ofHours(12).toMillis();
 
-    private record Snapshot(long stateRevision, long clampedRevision, Runnable onDurable) {}
+    private record Snapshot(long stateRevision, Runnable onDurable) {}
 
     private final ShardSession session;
     private final ShardClaim claim;
@@ -80,8 +80,7 @@ public final class StateStore {
     public void storeChanges(boolean progressChanged, Supplier<StoredShardProgress> progress, Runnable onAwaited) {
         clampedStore.storeChanges();
         if (pendingSnapshot != null) {
-            if (!partition.isDurable(pendingSnapshot.stateRevision())
-                    || !clampedStore.isDurable(pendingSnapshot.clampedRevision())) {
+            if (!partition.isDurable(pendingSnapshot.stateRevision())) {
                 return;
             }
             pendingSnapshot.onDurable().run();
@@ -104,7 +103,7 @@ public final class StateStore {
         partition.sendChanges();
         snapshotNanos = session.getNanoTime();
         clampedRevision = clampedStore.getRevision();
-        pendingSnapshot = new Snapshot(partition.getRevision(), clampedRevision, () -> {
+        pendingSnapshot = new Snapshot(partition.getRevision(), () -> {
             durableProgress = snapshotProgress;
             completionTask.run();
             if (required) {
