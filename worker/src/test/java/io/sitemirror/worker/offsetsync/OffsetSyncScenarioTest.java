@@ -129,8 +129,13 @@ class OffsetSyncScenarioTest extends SyncScenario {
         assertThat(sink.translator.isTopicCurrent(ORIGIN, commitNanos)).isFalse();
         site.advanceSeconds(1);
 
-        assertThat(sink.translator.isTopicCurrent(ORIGIN, commitNanos)).isTrue();
+        assertThat(sink.translator.isTopicCurrent(ORIGIN, commitNanos)).isFalse();
         assertThat(sink.translator.toOrigin(ORIGIN, 0, 0)).isNull();
+
+        site.catalog.set(SimulatedSyncSite.createCatalog(site.getIdPartition(ORIGIN), site.getIdPartition(COPY)));
+        site.advanceSeconds(1);
+
+        assertThat(sink.translator.isTopicCurrent(ORIGIN, commitNanos)).isTrue();
     }
 
     @Test

@@ -119,11 +119,14 @@ public final class SiteTranslator implements OffsetTranslator {
 
     @Override
     public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
-        if (metadataRequestNanos - nanoTime > 0) {
+        // Creating the translator includes its topic in the update.
+        PartitionTranslator translator = getTranslator(partition);
+        boolean metadataCurrent = metadataRequestNanos - nanoTime > 0;
+        // The catalog lags the metadata, which has no leader epoch for a former topic ID.
+        if (metadataCurrent && translator != null && translator.log.getLeaderEpoch() >= 0) {
             return true;
         }
-        // Creating the translator includes its topic in the update.
-        if (getTranslator(partition) != null && !topicCheckScheduled) {
+        if (!metadataCurrent && translator != null && !topicCheckScheduled) {
             topicCheckScheduled = true;
             long gapNanos = Math.min(
                     TOPIC_CHECK_GAP_NANOS + translators.size() * TOPIC_CHECK_GAP_PER_PARTITION_NANOS,
