@@ -77,7 +77,7 @@ public class StateCodecFuzzTest {
         state.setScope(SCOPE);
         new TranslationPlanner(
                         state,
-                        new ShardSummary(new ProblemRegistry(), MESH.simulation),
+                        new ShardSummary(new ProblemRegistry(), source -> 0),
                         SITE.workers.get(0).translator,
                         MESH.simulation,
                         new ActivityDetector(MESH.simulation))

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.state;
 
+import java.util.function.ToLongFunction;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
@@ -42,11 +43,12 @@ public final class ShardSummary {
     private final Map<String, SourceFigures> sources = new HashMap<>();
     private final Map<String, Map<GroupState, Integer>> problemGroups = new HashMap<>();
     private final ProblemRegistry problems;
-    private final Scheduler clock;
+    private final ToLongFunction<String> translatedNanos;
 
-    public ShardSummary(ProblemRegistry problems, Scheduler clock) {
+    /** {@code translatedNanos} returns the time before which a site's commits have been translated or found pending. */
+    public ShardSummary(ProblemRegistry problems, ToLongFunction<String> translatedNanos) {
         this.problems = problems;
-        this.clock = clock;
+        this.translatedNanos = translatedNanos;
     }
 
     public SourceFigures getFigures(String source) {
@@ -127,7 +129,7 @@ public final class ShardSummary {
     private void changeState(PositionState position, TranslationState state, String source) {
         TranslationState previous = position.getTranslationState();
         boolean sameSource = source.equals(position.getSource());
-        if (state == previous && sameSource) {
+        if (state == previous && sameSource && !isUntranslated(state)) {
             return;
         }
         SourceFigures previousFigures = getFigures(position.getSource());
@@ -140,9 +142,14 @@ public final class ShardSummary {
         }
         previousFigures.clampedCount -= previous == TranslationState.CLAMPED ? 1 : 0;
         figures.clampedCount += state == TranslationState.CLAMPED ? 1 : 0;
-        previousFigures.pendingSinceNanos.remove(position);
-        if (state == TranslationState.PENDING || state == TranslationState.REJECTED) {
-            figures.pendingSinceNanos.put(position, clock.getNanoTime());
+        if (isUntranslated(state)) {
+            // Until the lookups complete, the checkpoint of any site may turn out to be the current one.
+            holdAge(position, source);
+            position.mergeVersions().winners().stream()
+                    .filter(version -> !version.passive())
+                    .forEach(version -> holdAge(position, version.site()));
+        } else if (isUntranslated(previous)) {
+            sources.values().forEach(each -> each.pendingSinceNanos.remove(position));
         }
         countProblem(
                 REJECTED, position.group, previous == TranslationState.REJECTED, state == TranslationState.REJECTED);
@@ -156,6 +163,15 @@ public final class ShardSummary {
                     "Let the group catch up before moving it, or raise the topic's retention.");
         }
         position.setTranslationState(state, source);
+    }
+
+    private static boolean isUntranslated(TranslationState state) {
+        return state == TranslationState.PENDING || state == TranslationState.REJECTED;
+    }
+
+    /** The commit may be much older than its checkpoint's arrival, so the age continues from its previous value. */
+    private void holdAge(PositionState position, String source) {
+        getFigures(source).pendingSinceNanos.putIfAbsent(position, translatedNanos.applyAsLong(source));
     }
 
     /** Counts one position's change, clears the problem with its last position, and returns whether it has begun. */
