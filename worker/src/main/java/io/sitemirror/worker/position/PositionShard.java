@@ -109,7 +109,9 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         scheduler = context.scheduler();
         startNanos = scheduler.getNanoTime();
         state = new ShardState(scope, scheduler, waitingPositions);
-        summary = new ShardSummary(context.problems(), source -> Objects.requireNonNullElse(importProgress.getTranslatedNanos(source), startNanos));
+        summary = new ShardSummary(
+                context.problems(),
+                source -> Objects.requireNonNullElse(importProgress.getTranslatedNanos(source), startNanos));
         activity = new ActivityDetector(scheduler);
         planner = new TranslationPlanner(state, summary, context.offsets(), scheduler, activity);
         inbox = new CheckpointInbox(state, planner);

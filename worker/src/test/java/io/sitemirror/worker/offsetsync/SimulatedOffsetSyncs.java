@@ -30,8 +30,10 @@ import org.apache.kafka.common.header.Header;
 public class SimulatedOffsetSyncs implements SyncTopic, LeaderEpochs {
     public final OffsetTranslator translator;
     public final SyncRecorder recorder;
+    final SimulatedProcess process;
+    final ProblemRegistry problems;
+    final SyncStore store;
     private final SimulatedCluster cluster;
-    private final SimulatedProcess process;
     private final List<Runnable> updateListeners = new ArrayList<>();
     private final Map<TopicIdPartition, Integer> leaderEpochs = new HashMap<>();
     private boolean updatePending;
@@ -40,13 +42,14 @@ public class SimulatedOffsetSyncs implements SyncTopic, LeaderEpochs {
     public SimulatedOffsetSyncs(
             SimulatedCluster cluster,
             SimulatedProcess process,
+            LogReader reader,
             ObservableValue<TopicCatalog> catalog,
             ProblemRegistry problems) {
         this.cluster = cluster;
         this.process = process;
         requestNanos = process.getNanoTime();
-        LogReader reader = cluster.createLogReader(process);
-        SyncStore store = new SyncStore(process, reader, this, catalog, problems);
+        this.problems = problems;
+        store = new SyncStore(process, reader, this, catalog, problems);
         translator = new SiteTranslator(process, reader, this, store, catalog, new HeaderCache.Budget(64, 8), problems);
         recorder = new BatchingSyncRecorder(process, reader, store, problems);
     }

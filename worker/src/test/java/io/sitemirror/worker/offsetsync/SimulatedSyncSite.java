@@ -2,15 +2,10 @@ package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.coordination.SiteAssignment;
-import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
-import io.sitemirror.worker.offsetsync.search.HeaderCache;
-import io.sitemirror.worker.offsetsync.store.BatchingSyncRecorder;
-import io.sitemirror.worker.offsetsync.store.SyncStore;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
-import io.sitemirror.worker.offsetsync.translation.SiteTranslator;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.ManualScheduler;
@@ -22,7 +17,6 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +27,6 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
@@ -51,7 +44,6 @@ final class SimulatedSyncSite {
     UnaryOperator<LogReader> readerDecorator = UnaryOperator.identity();
     long copiedEndOffset = Long.MAX_VALUE;
     boolean syncWritesLost;
-    boolean legacyTopicExists;
 
     SimulatedSyncSite(Random random) {
         cluster = new SimulatedCluster(scheduler, random);
@@ -111,22 +103,19 @@ final class SimulatedSyncSite {
     }
 
     Worker startWorker() {
-        return new Worker();
+        return new Worker(new SimulatedProcess(scheduler, Duration.ZERO));
     }
 
     /** One process with the production store, recorder and translator. */
-    final class Worker implements SyncTopic, LeaderEpochs {
-        final SimulatedProcess process = new SimulatedProcess(scheduler, Duration.ZERO);
-        final ProblemRegistry problems = new ProblemRegistry();
-        private final LogReader reader = readerDecorator.apply(cluster.createLogReader(process));
-        final SyncStore store = new SyncStore(process, reader, this, catalog, problems);
-        final OffsetTranslator translator =
-                new SiteTranslator(process, reader, this, store, catalog, new HeaderCache.Budget(64, 8), problems);
-        private final SyncRecorder recorder = new BatchingSyncRecorder(process, reader, store, problems);
-        private final List<Runnable> updateListeners = new ArrayList<>();
-        private Map<TopicIdPartition, Integer> leaderEpochs = Map.of();
-        private boolean updatePending;
-        private long requestNanos;
+    final class Worker extends SimulatedOffsetSyncs {
+        Worker(SimulatedProcess process) {
+            super(
+                    cluster,
+                    process,
+                    readerDecorator.apply(cluster.createLogReader(process)),
+                    catalog,
+                    new ProblemRegistry());
+        }
 
         /** Appends a fence marker to the copy and opens its recorder. */
         void takeOver(Consumer<PartitionRecorder> onOpen) {
@@ -136,64 +125,10 @@ final class SimulatedSyncSite {
         }
 
         @Override
-        public void findTopic(String name, boolean create, Consumer<Uuid> onResult) {
-            boolean legacy = name.equals(LEGACY_NAME);
-            if (legacy && create && !legacyTopicExists) {
-                legacyTopicExists = true;
-                cluster.createTopic(name, LEGACY_PARTITION_COUNT);
-            }
-            onResult.accept(
-                    legacy && !legacyTopicExists
-                            ? null
-                            : cluster.getLog(new TopicPartition(name, 0)).getTopicId());
-        }
-
-        @Override
         public void append(TopicPartition partition, byte[] key, byte[] value, Consumer<Exception> onCompletion) {
-            if (syncWritesLost) {
-                return;
-            }
-            LogRecord record = new LogRecord(
-                    0, 0, ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value), new Header[0]);
-            cluster.sendRequest(
-                    process,
-                    () -> cluster.getLog(partition).appendRecords(List.of(record)),
-                    offset -> onCompletion.accept(null),
-                    onCompletion::accept);
-        }
-
-        @Override
-        public int getLeaderEpoch(TopicIdPartition partition) {
-            return leaderEpochs.getOrDefault(partition, -1);
-        }
-
-        @Override
-        public void requestUpdate() {
-            if (!updatePending) {
-                updatePending = true;
-                long nowNanos = process.getNanoTime();
-                process.schedule(Duration.ofMillis(50), () -> {
-                    updatePending = false;
-                    requestNanos = nowNanos;
-                    leaderEpochs = Map.of(
-                            getIdPartition(ORIGIN), cluster.getLog(ORIGIN).getLeaderEpoch(),
-                            getIdPartition(COPY), cluster.getLog(COPY).getLeaderEpoch());
-                    updateListeners.forEach(Runnable::run);
-                });
+            if (!syncWritesLost) {
+                super.append(partition, key, value, onCompletion);
             }
         }
-
-        @Override
-        public long getRequestNanos() {
-            return requestNanos;
-        }
-
-        @Override
-        public void addUpdateListener(Runnable listener) {
-            updateListeners.add(listener);
-        }
-
-        @Override
-        public void removeTopic(String topic) {}
     }
 }

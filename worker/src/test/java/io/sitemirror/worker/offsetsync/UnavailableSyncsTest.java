@@ -88,7 +88,8 @@ class UnavailableSyncsTest extends SyncScenario {
 
     @Test
     void legacyTopicAloneHasTheMapWhileLegacyWorkersRun() {
-        assertThat(site.legacyTopicExists).isFalse();
+        assertThat(site.cluster.getLog(new TopicPartition(SyncTopic.LEGACY_NAME, 0)))
+                .isNull();
         sink.store.setLegacyWorkers(true);
         copyRecords(110, 120);
         site.advanceSeconds(1);
@@ -101,7 +102,7 @@ class UnavailableSyncsTest extends SyncScenario {
         assertThat(recorder.getResumePosition()).isEqualTo(createPosition(120));
         sink.process.kill();
         site.cluster.deleteTopic(SyncTopic.LEGACY_NAME);
-        site.legacyTopicExists = false;
+
         takeOver();
         assertThat(recorder.getResumePosition()).isEqualTo(createPosition(120));
     }

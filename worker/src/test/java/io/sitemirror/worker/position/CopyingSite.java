@@ -44,7 +44,8 @@ final class CopyingSite extends AbstractSite {
 
     @Override
     OffsetTranslator startRecordPath(Worker worker) {
-        SimulatedOffsetSyncs syncs = new SimulatedOffsetSyncs(cluster, worker.process, catalog, worker.problems);
+        SimulatedOffsetSyncs syncs = new SimulatedOffsetSyncs(
+                cluster, worker.process, cluster.createLogReader(worker.process), catalog, worker.problems);
         SimulatedSink.start(
                 name,
                 cluster,

@@ -1,7 +1,10 @@
 package io.sitemirror.worker.position;
 
+import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.testing.SimulatedBrokers;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +14,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /** Checks P4 and P5 for one group, from its consumers' history, the faults, and the coordinators' offsets. */
 final class GroupChecker {
+    static final String CONFLICT_PROBLEM = "position_conflict";
+    static final String OVERRIDE_PROBLEM = "position_rewind_overridden";
     static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final long MAX_UNAFFECTED_AGE_NANOS =
@@ -25,6 +30,8 @@ final class GroupChecker {
     /** By site and origin topic name, when the group first had an offset. */
     private final Map<CopyingSite, Map<String, Long>> firstOffsetNanos = new HashMap<>();
 
+    private final Map<NumberedLog, Long> expiryNanos = new HashMap<>();
+
     /** The logs in which the workers have had the time to give the group an offset. */
     private final Set<NumberedLog> logsWithDueOffset = new HashSet<>();
 
@@ -33,6 +40,7 @@ final class GroupChecker {
     private final FaultInjector faults;
     private final OracleResults results;
     private boolean conflictPermitted;
+    private boolean overridePermitted;
 
     GroupChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector faults, OracleResults results) {
         this.group = group;
@@ -58,6 +66,7 @@ final class GroupChecker {
         for (CopyingSite site : mesh.sites) {
             if (group.isActive(site)) {
                 lastActiveNanos.put(site, mesh.simulation.getNanoTime());
+                site.getLogs().forEach((partition, log) -> getHistory(partition).addRaisedStart(log.getStartIndex()));
             }
         }
     }
@@ -101,10 +110,66 @@ final class GroupChecker {
     }
 
     /** Records that the workers of {@code site} can no longer tell whether its last commits followed a rewind. */
-    void recordLostHistory(CopyingSite site) {
-        histories
-                .values()
-                .forEach(history -> history.repeatLastCommitAsPossibleRewind(site.name, mesh.simulation.getNanoTime()));
+    void recordCompaction(CopyingSite site) {
+        site.getLogs().forEach((partition, log) -> {
+            if (getHistory(partition).hasCommitAt(site.name)) {
+                getHistory(partition).addPossibleRewind(site.name);
+                getHistory(partition)
+                        .addCommit(
+                                site.name,
+                                log.toIndex(group.fetchOffset(site, partition)),
+                                mesh.simulation.getNanoTime());
+            }
+        });
+    }
+
+    /** Losing acknowledged state may cause repeats and conflicts, but no skip and no lost rewind. */
+    void recordStateLoss(CopyingSite site) {
+        permitConflict();
+        for (PartitionHistory history : histories.values()) {
+            history.addPossibleRewind(site.name);
+            history.addCommit(site.name, 0, mesh.simulation.getNanoTime());
+        }
+    }
+
+    /** Records that a copy is about to be deleted. A commit that no worker has converted by then has no meaning. */
+    void recordDeletion(CopyingSite site, OriginPartition partition) {
+        long nowNanos = mesh.simulation.getNanoTime();
+        long lastFaultNanos = Math.max(getLastFaultNanos(site, partition), faults.getLastWorkerChangeNanos(site));
+        getHistory(partition)
+                .discardCommitsAfter(
+                        site.name, nowNanos - lastFaultNanos < MAX_AGE_NANOS ? 0 : nowNanos - MAX_UNAFFECTED_AGE_NANOS);
+    }
+
+    /** Records that the group's offset in {@code log} is about to expire. P5 gives the workers 10 s to restore it. */
+    void recordExpiry(NumberedLog log) {
+        expiryNanos.put(log, mesh.simulation.getNanoTime());
+        dueRecordsNanos.remove(log);
+        logsWithDueOffset.remove(log);
+    }
+
+    void permitConflict() {
+        conflictPermitted = true;
+    }
+
+    void permitOverride() {
+        overridePermitted = true;
+        histories.values().forEach(PartitionHistory::discardUpperBounds);
+    }
+
+    /** Makes all commits so far due at {@code target}. */
+    void markAllCommitsDue(CopyingSite target) {
+        for (CopyingSite source : mesh.sites) {
+            histories
+                    .values()
+                    .forEach(
+                            history -> history.markCommitsDue(source.name, target.name, mesh.simulation.getNanoTime()));
+        }
+    }
+
+    boolean isReported(String problemKind) {
+        return mesh.sites.stream()
+                .anyMatch(site -> site.getProblemKinds(group.name).contains(problemKind));
     }
 
     void checkStart(CopyingSite site, OriginPartition partition, long offset) {
@@ -117,7 +182,8 @@ final class GroupChecker {
                 describePartition(partition),
                 log.toIndex(offset),
                 group.fetchOffset(site, partition));
-        if (offset != group.fetchOffset(site, partition) || offset == log.log.getStartOffset()) {
+        getHistory(partition).addStart(log.toIndex(offset));
+        if (offset != group.fetchOffset(site, partition)) {
             // The consumer started before its first offset was due, or retention has deleted its records.
             getHistory(partition).completeRecords(0, log.toIndex(offset));
         }
@@ -180,8 +246,13 @@ final class GroupChecker {
     }
 
     private void checkConflicts() {
-        boolean reported = mesh.sites.stream()
-                .anyMatch(site -> site.getProblemKinds(group.name).contains("position_conflict"));
+        if (!overridePermitted && isReported(OVERRIDE_PROBLEM)) {
+            results.checkCondition(
+                    Oracle.OVERRIDE_REPORTED,
+                    false,
+                    () -> "a rewind of " + group.name + " was overridden before groups.max-overlap had elapsed");
+        }
+        boolean reported = isReported(CONFLICT_PROBLEM);
         if (!conflictPermitted) {
             results.checkCondition(
                     Oracle.NO_FALSE_CONFLICT,
@@ -206,7 +277,9 @@ final class GroupChecker {
         // Only the pattern of a KIP-848 group tells the brokers that it reads a topic of another name.
         String knownTopic =
                 group.client.protocol() == SimulatedGroup.Protocol.KIP_848 ? SimulatedGroup.TOPIC : partition.topic();
-        if (knownTopics.getOrDefault(knownTopic, nowNanos) <= dueNanos) {
+        long knownNanos = knownTopics.getOrDefault(knownTopic, nowNanos);
+        // Where a group has run, its reset policy applies to the partitions that are as old as its first commit.
+        if (knownNanos <= dueNanos && (!lastActiveNanos.containsKey(target) || log.creationNanos > knownNanos)) {
             logsWithDueOffset.add(log);
         }
         if (getLastActiveNanos(target) > dueNanos) {
@@ -232,7 +305,7 @@ final class GroupChecker {
         return log == null
                 ? Long.MAX_VALUE
                 : Math.max(
-                        Math.max(log.creationNanos, faults.getLastImpairedNanos(site)),
+                        Math.max(expiryNanos.getOrDefault(log, log.creationNanos), faults.getLastImpairedNanos(site)),
                         Math.max(
                                 faults.getLastStallNanos(site, log.partition),
                                 faults.getLastStallNanos(
@@ -246,9 +319,20 @@ final class GroupChecker {
             int bound = getHistory(partition).getLowerBound(source.name, dueNanos);
             if (bound > getHistory(partition).getLowerBound(target.name)
                     && bound <= target.findLog(partition).getEndIndexAt(dueNanos)) {
-                checkLowerBound(Oracle.BROKER_ISOLATION, target, partition, bound);
+                boolean waitsForState = mayWaitForState(source, partition) || mayWaitForState(target, partition);
+                checkLowerBound(
+                        waitsForState ? Oracle.STATE_ISOLATION : Oracle.BROKER_ISOLATION, target, partition, bound);
             }
         }
+    }
+
+    /** Returns whether a failover at {@code site} may delay storing a new version or an unclamped value. */
+    private boolean mayWaitForState(CopyingSite site, OriginPartition partition) {
+        SimulatedBrokers brokers = site.cluster.getBrokers();
+        return (brokers.isWriteStalled(site.coordinator.getPartition(ShardId.STATE_TOPIC, group.name))
+                        && mesh.simulation.getNanoTime() - getHistory(partition).getLastVersionChangeNanos()
+                                < 2 * MAX_AGE_NANOS)
+                || brokers.isWriteStalled(site.coordinator.getPartition(ClampedPosition.TOPIC, group.name));
     }
 
     /** Checks that a start at {@code site} repeats no record before {@code bound}. */

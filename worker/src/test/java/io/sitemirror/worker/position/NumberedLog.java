@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -21,6 +22,9 @@ import org.apache.kafka.common.header.Header;
 final class NumberedLog {
     private static final int ABORTED_INDEX = -1;
     private static final ProducerIdentity PRODUCER = new ProducerIdentity("producer", 1, (short) 0);
+
+    /** Timestamps follow the slowest site's clock, because later ones make a stale leader epoch ambiguous. */
+    private static final long MAX_CLOCK_SKEW_MS = Duration.ofHours(1).toMillis();
 
     /** A record, and the time at which this class first saw it. */
     record Entry(long offset, int leaderEpoch, long arrivalNanos) {}
@@ -107,7 +111,7 @@ final class NumberedLog {
     private LogRecord createRecord(int index) {
         return new LogRecord(
                 0,
-                clock.getCurrentTimeMillis(),
+                clock.getCurrentTimeMillis() - MAX_CLOCK_SKEW_MS,
                 null,
                 ByteBuffer.allocate(Integer.BYTES).putInt(0, index),
                 new Header[0]);

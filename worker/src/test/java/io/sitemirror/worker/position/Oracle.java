@@ -16,6 +16,11 @@ enum Oracle {
     BOUNDED_REPEATS,
     /** P5: during a broker's failover, positions without a replica there are at most 2.5 s old. */
     BROKER_ISOLATION,
+    /**
+     * As {@link #BROKER_ISOLATION}, for a position that has just moved, been rewound or been clamped, while the broker
+     * has a replica of the workers' state.
+     */
+    STATE_ISOLATION,
     /** No start is below a commit that is older than the reported checkpoint age. */
     REPORTED_AGE,
     /** The offsets and states of {@code positions} are those that a consumer gets. */
@@ -26,6 +31,10 @@ enum Oracle {
     FAILOVER_COMPLETES,
     /** Moves and rewinds alone cause no conflict. */
     NO_FALSE_CONFLICT,
+    /** Consumers that run at two sites for longer than {@code groups.max-overlap} are reported and keep their offsets. */
+    INDEPENDENT_CONSUMERS,
+    /** A rewind is reported as overridden if, and only if, another site outlasts {@code groups.max-overlap}. */
+    OVERRIDE_REPORTED,
     /** A problem is not reported after its cause has ended. */
     PROBLEMS_END
 }

@@ -47,14 +47,37 @@ final class PartitionHistory {
     private final Map<String, SiteHistory> sites = new HashMap<>();
     private int processedEnd;
     private int maxCommit;
+    private String lastCommitSite = "";
+    private long lastVersionChangeNanos;
+    private int minStart = Integer.MAX_VALUE;
 
     /** Returns the first record that the group has never processed. */
     int getProcessedEnd() {
         return processedEnd;
     }
 
+    /** Returns the time of the last commit that was the first, a rewind, or at another site than the one before. */
+    long getLastVersionChangeNanos() {
+        return lastVersionChangeNanos;
+    }
+
     int getMaxCommit() {
         return maxCommit;
+    }
+
+    /** Records that the group reads at a site where retention has deleted the records before {@code position}. */
+    void addRaisedStart(int position) {
+        maxCommit = Math.max(maxCommit, position);
+        completeRecords(0, position);
+    }
+
+    void addStart(int position) {
+        minStart = Math.min(minStart, position);
+    }
+
+    /** Returns the number of records that are older than the group, which none of its consumers has received. */
+    int getMinStart() {
+        return minStart == Integer.MAX_VALUE ? 0 : minStart;
     }
 
     /** Records that the records from {@code start} up to {@code end} were processed, or that no promise covers them. */
@@ -79,10 +102,16 @@ final class PartitionHistory {
     void addPossibleRewind(String site) {
         getSite(site).dueRewinds.set(rewinds.size());
         rewinds.add(new Rewind());
+        lastCommitSite = "";
     }
 
     void addCommit(String site, int position, long timeNanos) {
         maxCommit = Math.max(maxCommit, position);
+        addStart(position);
+        if (!site.equals(lastCommitSite)) {
+            lastCommitSite = site;
+            lastVersionChangeNanos = timeNanos;
+        }
         rewinds.forEach(rewind -> rewind.minPosition = Math.min(rewind.minPosition, position));
         SiteHistory history = getSite(site);
         Commit commit = new Commit(timeNanos, position, (BitSet) history.dueRewinds.clone());
@@ -101,18 +130,29 @@ final class PartitionHistory {
         history.dueCommitCounts.put(source, count);
     }
 
+    boolean hasCommitAt(String site) {
+        return !getSite(site).commits.isEmpty();
+    }
+
     boolean hasCommitOutside(String site) {
         return sites.entrySet().stream()
                 .anyMatch(entry -> !entry.getKey().equals(site)
                         && !entry.getValue().commits.isEmpty());
     }
 
-    void repeatLastCommitAsPossibleRewind(String site, long timeNanos) {
-        List<Commit> commits = getSite(site).commits;
-        if (!commits.isEmpty()) {
-            addPossibleRewind(site);
-            addCommit(site, commits.get(commits.size() - 1).position(), timeNanos);
+    /** Records that the commits of {@code site} after {@code timeNanos} may never become checkpoints. */
+    void discardCommitsAfter(String site, long timeNanos) {
+        SiteHistory history = getSite(site);
+        BitSet retainedRewinds = new BitSet();
+        history.maxDuePositions.clear();
+        history.dueCommitCounts.clear();
+        history.commits.replaceAll(
+                commit -> commit.timeNanos() > timeNanos ? new Commit(commit.timeNanos(), 0, new BitSet()) : commit);
+        for (Commit commit : history.commits) {
+            history.addDueCommit(commit);
+            retainedRewinds.or(commit.knownRewinds());
         }
+        history.dueRewinds.and(retainedRewinds);
     }
 
     int getLowerBound(String site) {
@@ -145,6 +185,11 @@ final class PartitionHistory {
             }
         }
         return bound;
+    }
+
+    /** Records that no rewind so far needs to take effect. */
+    void discardUpperBounds() {
+        rewinds.forEach(rewind -> rewind.completedRecords = null);
     }
 
     /** Discards both bounds, as a reported conflict does. They return as the sites' later commits become due. */

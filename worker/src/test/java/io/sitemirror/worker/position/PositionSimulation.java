@@ -1,6 +1,11 @@
 package io.sitemirror.worker.position;
 
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.testing.TestConfigs;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -9,6 +14,14 @@ import java.util.stream.Stream;
 final class PositionSimulation {
     private static final int EPISODE_COUNT = 2;
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+    private static final int SHORT_MAX_OVERLAP_SECONDS = 20;
+    private static final MirrorConfig SHORT_MAX_OVERLAP_CONFIG =
+            TestConfigs.createThreeSites("groups: {max-overlap: " + SHORT_MAX_OVERLAP_SECONDS + "s}");
+
+    /** These outlast {@code groups.max-overlap}, so they run rarely, and before the first fault. */
+    private static final EnumSet<Episode> LONG_EPISODES =
+            EnumSet.of(Episode.INDEPENDENT_CONSUMERS, Episode.OVERRIDDEN_REWIND);
 
     /** What operators and applications do. */
     enum Episode {
@@ -24,7 +37,11 @@ final class PositionSimulation {
         DELETED_COPY,
         RETENTION,
         COMPACTION,
-        BROKER_FAILURE
+        BROKER_FAILURE,
+        EXPIRY,
+        STATE_LOSS,
+        INDEPENDENT_CONSUMERS,
+        OVERRIDDEN_REWIND
     }
 
     private final CopyingMesh mesh;
@@ -72,10 +89,24 @@ final class PositionSimulation {
         }
         advanceSeconds(3);
         startConsumers(activeSite);
-        advanceSeconds(random.nextInt(8) == 0 ? 1 : 8);
+        switch (random.nextInt(12)) {
+            case 0 -> advanceSeconds(1);
+            case 1 -> {
+                origin.producedTopics.clear();
+                advanceSeconds(8);
+            }
+            case 2 -> {
+                MirrorConfig config = mesh.config.get();
+                mesh.config.set(SHORT_MAX_OVERLAP_CONFIG);
+                mesh.advanceSeconds(8);
+                runEpisode(mesh.drawElement(List.copyOf(LONG_EPISODES)));
+                mesh.config.set(config);
+            }
+            default -> advanceSeconds(8);
+        }
         faultProbability = mesh.drawElement(List.of(0.0, 0.1, 0.5));
-        for (int index = 0; index < EPISODE_COUNT; index++) {
-            runEpisode(mesh.drawElement(List.of(Episode.values())));
+        while (results.episodes.size() < EPISODE_COUNT) {
+            runEpisode(mesh.drawElement(List.copyOf(EnumSet.complementOf(LONG_EPISODES))));
         }
         checkRecovery();
         return results;
@@ -98,6 +129,14 @@ final class PositionSimulation {
             case DELETED_COPY -> deleteCopy(mesh.drawSite(null));
             case RETENTION -> deleteUnreadRecords(otherSite);
             case COMPACTION -> compactWhileWorkersAreDown(otherSite);
+            case EXPIRY -> {
+                groups.forEach(group -> group.expireTranslations(otherSite));
+                advanceSeconds(random.nextInt(14));
+                moveGroups(otherSite, 0);
+            }
+            case STATE_LOSS -> loseWorkerState(mesh.drawSite(null));
+            case INDEPENDENT_CONSUMERS -> runIndependentConsumers(otherSite);
+            case OVERRIDDEN_REWIND -> rewindWithoutMove(otherSite);
             case BROKER_FAILURE -> {
                 faults.failBroker(mesh.drawSite(null));
                 advanceSeconds((int) FaultInjector.FAILOVER_TIME.toSeconds());
@@ -120,6 +159,7 @@ final class PositionSimulation {
             List<String> kinds = site.getProblemKinds().stream()
                     .filter(kind ->
                             !kind.equals("position_below_log_start") || !results.episodes.contains(Episode.RETENTION))
+                    .filter(kind -> !kind.equals(GroupChecker.OVERRIDE_PROBLEM))
                     .toList();
             results.checkCondition(Oracle.PROBLEMS_END, kinds.isEmpty(), () -> site + " reports " + kinds);
         }
@@ -242,6 +282,11 @@ final class PositionSimulation {
         if (!site.getCopyNames().isEmpty() && !site.cluster.getBrokers().isFailoverInProgress()) {
             String copyName = mesh.drawElement(site.getCopyNames());
             mesh.traceEvent("{}: delete {}", site, copyName);
+            site.getLogs().forEach((partition, log) -> {
+                if (log.partition.topic().equals(copyName)) {
+                    groups.forEach(group -> group.checker.recordDeletion(site, partition));
+                }
+            });
             site.deleteCopy(copyName);
             advanceSeconds(random.nextInt(4, 14));
         }
@@ -275,9 +320,66 @@ final class PositionSimulation {
         mesh.traceEvent("{}: compact the committed offsets", site);
         for (SimulatedGroup group : groups) {
             site.coordinator.compactLog(group.name);
-            group.checker.recordLostHistory(site);
+            group.checker.recordCompaction(site);
         }
         faults.applyChange("restore workers", site, site::restoreWorkers);
+    }
+
+    /** Loses the tail of the workers' state topic, as a power loss does. The other sites stay reachable. */
+    private void loseWorkerState(CopyingSite site) {
+        if (random.nextBoolean()) {
+            seekBackward();
+        }
+        advanceSeconds(random.nextInt(4));
+        faults.applyChange("kill all workers and lose state", site, site::killWorkers);
+        for (SimulatedGroup group : groups) {
+            SimulatedLog log = site.coordinator.getLog(ShardId.STATE_TOPIC, group.name);
+            log.truncate(random.nextLong(log.getEndOffset() + 1));
+            group.checker.recordStateLoss(site);
+        }
+        faults.restoreAll();
+        mesh.advanceSeconds(5);
+    }
+
+    private void runIndependentConsumers(CopyingSite otherSite) {
+        startConsumers(otherSite);
+        mesh.advanceSeconds(SHORT_MAX_OVERLAP_SECONDS - 6);
+        groups.forEach(group -> group.checker.permitConflict());
+        mesh.advanceSeconds(26);
+        stopConsumers(otherSite, false);
+        List<List<Long>> lastCommits = fetchOffsets(otherSite);
+        mesh.advanceSeconds(12);
+        boolean reported = groups.stream().allMatch(group -> group.checker.isReported(GroupChecker.CONFLICT_PROBLEM));
+        results.checkCondition(
+                Oracle.INDEPENDENT_CONSUMERS,
+                reported && fetchOffsets(otherSite).equals(lastCommits),
+                () -> "%s has the offsets %s, expected %s; conflicts reported: %b"
+                        .formatted(otherSite, fetchOffsets(otherSite), lastCommits, reported));
+        stopConsumers(activeSite, false);
+        reportCheckers.forEach(checker -> checker.checkFailover(activeSite, Duration.ofSeconds(20), false));
+        startConsumers(activeSite);
+    }
+
+    private List<List<Long>> fetchOffsets(CopyingSite site) {
+        return groups.stream()
+                .map(group -> site.getLogs().keySet().stream()
+                        .map(partition -> group.fetchOffset(site, partition))
+                        .toList())
+                .toList();
+    }
+
+    private void rewindWithoutMove(CopyingSite inactiveSite) {
+        List<List<Long>> previousOffsets = fetchOffsets(inactiveSite);
+        groups.forEach(group -> group.resetOffsets(inactiveSite));
+        boolean rewound = !fetchOffsets(inactiveSite).equals(previousOffsets);
+        mesh.advanceSeconds(SHORT_MAX_OVERLAP_SECONDS - 1);
+        groups.forEach(group -> group.checker.permitOverride());
+        mesh.advanceSeconds(11);
+        results.checkCondition(
+                Oracle.OVERRIDE_REPORTED,
+                rewound == groups.stream().anyMatch(group -> group.checker.isReported(GroupChecker.OVERRIDE_PROBLEM)),
+                () -> "the rewind at " + inactiveSite + " is not reported as overridden");
+        groups.forEach(group -> group.checker.markAllCommitsDue(activeSite));
     }
 
     /** Stops the consumers at either the active site or {@code otherSite}. */

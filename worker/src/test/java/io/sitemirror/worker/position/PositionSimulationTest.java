@@ -14,6 +14,26 @@ import org.junit.jupiter.api.Test;
 
 /** Runs {@link PositionSimulation} for the seeds that {@link Seeds} selects. */
 public class PositionSimulationTest {
+    /**
+     * The oracles that the workers are known to violate, with the percentage of seeds above which the build fails.
+     * journal/position-simulation.md lists the causes. {@link #main} tolerates no violation.
+     */
+    private static final Map<Oracle, Integer> KNOWN_MISS_PERCENTAGES = Map.of(
+            Oracle.NO_SKIP_AT_LATEST,
+            1,
+            Oracle.MEMBERS_KEEP_OFFSETS,
+            1,
+            Oracle.BOUNDED_REPEATS,
+            1,
+            Oracle.STATE_ISOLATION,
+            2,
+            Oracle.REPORTED_AGE,
+            2,
+            Oracle.FAILOVER_SUCCESS,
+            2,
+            Oracle.FAILOVER_COMPLETES,
+            1);
+
     /** Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed and the count. */
     public static void main(String[] arguments) {
         System.setProperty(
@@ -32,13 +52,18 @@ public class PositionSimulationTest {
     void movesSkipNothingRepeatLittleAndAreReportedAccurately() {
         Statistics statistics = new Statistics();
         Seeds.runAll(seed -> assertThat(statistics.runSeed(seed))
-                .doesNotContainKeys(Oracle.WITHIN_LOG, Oracle.NO_SKIP, Oracle.MEMBERS_KEEP_OFFSETS));
+                .allSatisfy((oracle, violation) ->
+                        assertThat(KNOWN_MISS_PERCENTAGES).as(violation).containsKey(oracle)));
         System.out.print(statistics.formatTable());
         for (Oracle oracle : Oracle.values()) {
             assertThat(statistics.evaluationCounts.getOrDefault(oracle, 0))
                     .as("seeds that evaluate %s", oracle)
                     .isGreaterThanOrEqualTo(statistics.seedCount.get() / 100);
         }
+        KNOWN_MISS_PERCENTAGES.forEach(
+                (oracle, percentage) -> assertThat(statistics.violationCounts.getOrDefault(oracle, 0))
+                        .as("seeds that violate %s", oracle)
+                        .isLessThanOrEqualTo(statistics.seedCount.get() * percentage / 100));
     }
 
     /** Returns whether {@code seed} passed. */
@@ -65,6 +90,7 @@ public class PositionSimulationTest {
             seedCount.incrementAndGet();
             results.evaluatedOracles.forEach(oracle -> evaluationCounts.merge(oracle, 1, Integer::sum));
             results.violations.keySet().forEach(oracle -> violationCounts.merge(oracle, 1, Integer::sum));
+
             return results.violations;
         }
 

@@ -5,31 +5,32 @@ import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.status.CheckpointStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /** Compares what workers and commands report about one group with what a consumer then receives. */
 record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector faults, OracleResults results) {
-    /** A source answers polls while it converts the commits that it has just read. */
-    private static final long AGE_TOLERANCE_MS = 1_000;
+    /** The time from reading an age to a consumer's first fetch, in which a running lookup or commit completes. */
+    private static final Duration START_DELAY = Duration.ofSeconds(1);
 
     /** An inactive group's offsets reflect each commit that is older than the age, unless a problem names the group. */
     void checkAges() {
         long nowNanos = mesh.simulation.getNanoTime();
         for (CopyingSite target : mesh.sites) {
-            if (nowNanos - faults.getLastWorkerChangeNanos(target) < FaultInjector.REASSIGNMENT_NANOS
-                    || nowNanos - group.checker.getLastActiveNanos(target) < GroupChecker.MAX_AGE_NANOS
-                    || !group.isCoordinatorAvailable(target)
-                    || !target.coordinator.isStable(group.name)
-                    || !target.getProblemKinds(group.name).isEmpty()) {
-                continue;
+            if (isAgeApplicable(target)) {
+                Map<String, Long> agesMs = target.workers.stream()
+                        .filter(AbstractSite.Worker::isAlive)
+                        .flatMap(worker -> worker.mirror.getStatus().stream())
+                        .collect(Collectors.toMap(CheckpointStatus::source, ReportChecker::getAgeMs, Math::max));
+                mesh.simulation.schedule(START_DELAY, () -> {
+                    if (isAgeApplicable(target)) {
+                        agesMs.forEach((source, ageMs) ->
+                                checkAge(source, target, nowNanos - TimeUnit.MILLISECONDS.toNanos(ageMs)));
+                    }
+                });
             }
-            target.workers.stream()
-                    .filter(AbstractSite.Worker::isAlive)
-                    .flatMap(worker -> worker.mirror.getStatus().stream())
-                    .collect(Collectors.toMap(CheckpointStatus::source, CheckpointStatus::ageMs, Math::max))
-                    .forEach((source, ageMs) -> checkAge(source, target, ageMs));
         }
     }
 
@@ -67,6 +68,7 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
                 .filter(group::readsPartition)
                 .toList();
         if (succeeded && target.coordinator.isStable(group.name)) {
+            group.checker.markAllCommitsDue(target);
             partitions.forEach(partition -> checkPlannedStart(target, partition));
         }
         if (faultsEnded && partitions.stream().allMatch(partition -> isAtLastCommit(target, partition))) {
@@ -78,9 +80,21 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
         }
     }
 
-    private void checkAge(String source, CopyingSite target, long ageMs) {
+    /** Until its first import, a worker continues a stored age, which is outside this simulation. */
+    private static long getAgeMs(CheckpointStatus status) {
+        return status.initialImportComplete() ? status.ageMs() : Long.MAX_VALUE;
+    }
 
-        long translatedNanos = mesh.simulation.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs + AGE_TOLERANCE_MS);
+    private boolean isAgeApplicable(CopyingSite target) {
+        long nowNanos = mesh.simulation.getNanoTime();
+        return nowNanos - faults.getLastWorkerChangeNanos(target) >= FaultInjector.REASSIGNMENT_NANOS
+                && nowNanos - group.checker.getLastActiveNanos(target) >= GroupChecker.MAX_AGE_NANOS
+                && group.isCoordinatorAvailable(target)
+                && target.coordinator.isStable(group.name)
+                && target.getProblemKinds(group.name).isEmpty();
+    }
+
+    private void checkAge(String source, CopyingSite target, long translatedNanos) {
         target.getLogs()
                 .forEach((partition, log) -> group.checker.checkLowerBound(
                         Oracle.REPORTED_AGE,
@@ -106,8 +120,8 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
 
     private void checkPlannedStart(CopyingSite target, OriginPartition partition) {
         PartitionHistory history = group.checker.getHistory(partition);
-        mesh.sites.forEach(source -> history.markCommitsDue(source.name, target.name, mesh.simulation.getNanoTime()));
-        int minPosition = history.getLowerBound(target.name);
+
+        int minPosition = Math.max(history.getLowerBound(target.name), history.getMinStart());
         int maxPosition = Math.min(history.getProcessedEnd(), history.getUpperBound(target.name));
         int position = findStartPosition(target, partition);
         results.checkCondition(
@@ -119,7 +133,7 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
 
     private boolean isAtLastCommit(CopyingSite site, OriginPartition partition) {
         int maxCommit = group.checker.getHistory(partition).getMaxCommit();
-        return maxCommit > 0
+        return group.checker.getHistory(partition).hasCommitOutside(site.name)
                 && findStartPosition(site, partition) == maxCommit
                 && site.findLog(partition).getStartIndex() < maxCommit;
     }

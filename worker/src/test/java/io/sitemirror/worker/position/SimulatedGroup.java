@@ -111,6 +111,20 @@ final class SimulatedGroup {
         }
     }
 
+    /** Removes the offsets at {@code site} that only workers have committed, as {@code offsets.retention.minutes} does. */
+    void expireTranslations(CopyingSite site) {
+        site.getLogs().forEach((partition, log) -> {
+            if (!isActive(site)
+                    && isCoordinatorAvailable(site)
+                    && site.coordinator.isStable(name)
+                    && !checker.getHistory(partition).hasCommitAt(site.name)) {
+                mesh.traceEvent("{}: the offset of {} in {} expires", site, name, log.partition);
+                checker.recordExpiry(log);
+                site.coordinator.commitOffset(name, log.partition, null);
+            }
+        });
+    }
+
     /** Resets each committed offset at {@code site} to a random other one, unless the group is active there. */
     void resetOffsets(CopyingSite site) {
         site.getLogs().forEach((partition, log) -> {

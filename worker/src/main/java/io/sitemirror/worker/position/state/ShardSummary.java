@@ -1,16 +1,15 @@
 package io.sitemirror.worker.position.state;
 
-import java.util.function.ToLongFunction;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
-import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
