@@ -67,6 +67,10 @@ record ConfigNode(Node node, Path file, int lineNumber, String keyPath) {
         boolean quoted = node instanceof ScalarNode scalar
                 && (scalar.getScalarStyle() == DumperOptions.ScalarStyle.SINGLE_QUOTED
                         || scalar.getScalarStyle() == DumperOptions.ScalarStyle.DOUBLE_QUOTED);
+        if (!quoted && text.startsWith("-")) {
+            throw createError(
+                    "write a space after the '-' of '" + text + "', or put a pattern that starts with '-' in quotes");
+        }
         if (!quoted
                 && (LIST_SEPARATOR.matcher(text).find()
                         || SPACE_OR_TYPOGRAPHIC_QUOTE.matcher(text).find())) {

@@ -70,8 +70,7 @@ final class CreationCheck {
 
     private void validateCopy(Durability durability, String originSite, Map<String, String> overrides, String subject) {
         OriginTopic origin = new OriginTopic(originSite, PROBE_NAME, Uuid.ZERO_UUID, 1, Map.of());
-        Map<String, String> configs = CopyConfigs.computeExpected(
-                new CopyInputs(origin, Map.of(), Map.of(), overrides, 0, 0, CopyInputs.Compaction.NORMAL, Set.of()));
+        Map<String, String> configs = CopyConfigs.computeExpected(CopyInputs.forNewCopy(origin, overrides));
         validateTopic(
                         durability,
                         OriginPartition.getRemoteTopicName(originSite, PROBE_NAME),
@@ -131,7 +130,7 @@ final class CreationCheck {
                                     durability.replicationFactor(),
                                     durability.getMinInSyncReplicas(),
                                     minReplicas.value()),
-                    "Set replication.factor to at least " + (2 * Integer.parseInt(minReplicas.value()) - 1) + ".");
+                    Durability.describeFix(Integer.parseInt(minReplicas.value())));
         }
     }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param currentConfigs the copy's effective configs; empty if it does not exist
  * @param previousOriginConfigs the configs of the same origin topic that the copy last followed; empty if the copy has
  *     no records, and null if it has not followed this topic before
+ * @param keptLimits the stored result of {@link CopyRetention#getKeptLimits}
  * @param overrides from {@code topics.overrides}
  * @param bytesPerRecord the copy's mean stored record size, or 0 if unknown
  * @param requiredBatchSize the largest batch that the copy has rejected, or 0
@@ -19,11 +20,25 @@ public record CopyInputs(
         OriginTopic origin,
         Map<String, String> currentConfigs,
         @Nullable Map<String, String> previousOriginConfigs,
+        Map<String, Long> keptLimits,
         Map<String, String> overrides,
         long bytesPerRecord,
         int requiredBatchSize,
         Compaction compaction,
+        Bound bound,
         Set<String> rejectedNames) {
+    public static CopyInputs forNewCopy(OriginTopic origin, Map<String, String> overrides) {
+        return new CopyInputs(
+                origin, Map.of(), Map.of(), Map.of(), overrides, 0, 0, Compaction.NORMAL, Bound.UNCHANGED, Set.of());
+    }
+
+    /** The state of {@link CopyRetention#findBoundMs}. It is unchanged until the groups' positions have been read. */
+    public enum Bound {
+        UNCHANGED,
+        APPLIED,
+        SUSPENDED
+    }
+
     /** Compaction is suspended while records without a key are copied. */
     public enum Compaction {
         NORMAL,

@@ -14,14 +14,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the configs of a copy that delete records.
  *
  * <p>Each config becomes a limit, of which a higher value retains more. A limit falls only by an override, or together
  * with the origin's if the copy still has the value that workers derived. Any other value was chosen by an operator or
- * for the records of an earlier topic.
+ * for the records of an earlier topic. It is stored as a kept limit, because the origin may later have the same value.
  */
 public final class CopyRetention {
     /** These configs depend on each other, so a request sets all of them or none. */
@@ -37,11 +39,17 @@ public final class CopyRetention {
     private static final long DEFAULT_RETENTION_MS = Duration.ofDays(7).toMillis();
     private static final long DEFAULT_DELETE_RETENTION_MS = Duration.ofDays(1).toMillis();
 
+    /** More than 30,000 years. */
+    private static final long MAX_FINITE_RETENTION_MS = 1_000_000_000_000_000L;
+
     /** The origin header with its two lengths, and one more byte in the record's length. */
     private static final int RECORD_GROWTH_BYTES = OriginHeader.KEY.length() + OriginHeader.SIZE + 3;
 
     /** The growth of the smallest record, which has 7 bytes. */
     private static final double MAX_GROWTH_FACTOR = 8;
+
+    /** The headers of five million records, which may arrive before the next measurement raises the factor. */
+    private static final long UNMEASURED_GROWTH_BYTES = 256 << 20;
 
     /** With few factors, a derived size limit rarely changes and is distinguishable from an operator's. */
     private static final List<Double> GROWTH_FACTORS = List.of(1.125, 1.25, 1.5, 2.0, 3.0, 5.0, MAX_GROWTH_FACTOR);
@@ -50,6 +58,9 @@ public final class CopyRetention {
     private final Map<String, String> requestedConfigs;
     private final Map<String, Long> originLimits;
     private final Map<String, Long> limits = new HashMap<>();
+    private final Map<String, Long> keptLimits = new HashMap<>();
+    private final List<String> keptNames;
+    private final OptionalLong boundMs;
 
     public CopyRetention(CopyInputs inputs) {
         this.inputs = inputs;
@@ -60,15 +71,32 @@ public final class CopyRetention {
                     RETENTION_BYTES_CONFIG, scaleSizeLimit(inputs.origin().configs(), selectGrowthFactor()));
         }
         originLimits.forEach((name, limit) -> limits.put(name, selectLimit(name, limit)));
+        long originRetentionMs = getLimit(originLimits, RETENTION_MS_CONFIG);
+        boundMs = getRetentionMs() < originRetentionMs ? OptionalLong.of(getRetentionMs()) : OptionalLong.empty();
+        if (boundMs.isPresent()
+                && (inputs.bound() == CopyInputs.Bound.SUSPENDED
+                        || (inputs.bound() == CopyInputs.Bound.UNCHANGED && hasSuspendedBound()))) {
+            limits.put(RETENTION_MS_CONFIG, getSuspendedBoundMs(inputs.origin().configs()));
+        }
         if (inputs.compaction() == CopyInputs.Compaction.SUSPENDED) {
             limits.put(CLEANUP_POLICY_CONFIG, UNLIMITED);
             originLimits.put(CLEANUP_POLICY_CONFIG, UNLIMITED);
         }
+        keptNames = findKeptNames();
+    }
+
+    /** Returns the limits that workers did not derive. The copy never follows its origin below them. */
+    public Map<String, Long> getKeptLimits() {
+        return Map.copyOf(keptLimits);
     }
 
     /** Returns the configs with which the copy retains more than its origin, without an override. */
     public List<String> getKeptNames() {
-        return NAMES.stream()
+        return keptNames;
+    }
+
+    private List<String> findKeptNames() {
+        return keptLimits.keySet().stream()
                 .filter(name -> getLimit(limits, name) > getLimit(originLimits, name))
                 .filter(name -> isCompacted()
                         || !(name.equals(DELETE_RETENTION_MS_CONFIG) || name.equals(MIN_COMPACTION_LAG_MS_CONFIG)))
@@ -76,9 +104,31 @@ public final class CopyRetention {
                 .toList();
     }
 
-    /** Returns whether the copy retains less than its origin because only the origin has tiered storage. */
-    public boolean lacksTieredStorage() {
-        return isTiered(inputs.origin().configs()) && getRetentionMs() < getLimit(originLimits, RETENTION_MS_CONFIG);
+    /** Returns the mechanism that frees the origin's disks and not the copy's, or null if there is none. */
+    public @Nullable String findMissingCleanup() {
+        if (!hasDeletePolicy(requestedConfigs) || inputs.overrides().containsKey(RETENTION_MS_CONFIG)) {
+            return null;
+        }
+        if (lacksTieredStorage()) {
+            return "tiered storage";
+        }
+        return inputs.origin().name().endsWith("-repartition")
+                        && getLimit(originLimits, RETENTION_MS_CONFIG) == UNLIMITED
+                ? "its records purged by Kafka Streams"
+                : null;
+    }
+
+    /** Returns the retention time that replaces {@link #findMissingCleanup}, if it is shorter than the origin's. */
+    public OptionalLong findBoundMs() {
+        return boundMs;
+    }
+
+    /** Returns whether a new copy would have a bound, but this one has none or a suspended one. */
+    public boolean isUnbounded() {
+        long originRetentionMs = getLimit(originLimits, RETENTION_MS_CONFIG);
+        return findMissingCleanup() != null
+                && boundLimit(RETENTION_MS_CONFIG, originRetentionMs) < originRetentionMs
+                && getRetentionMs() >= getSuspendedBoundMs(inputs.origin().configs());
     }
 
     /** Returns {@link Long#MAX_VALUE} if records do not expire. */
@@ -118,16 +168,42 @@ public final class CopyRetention {
             return initialLimit;
         }
         long currentLimit = parseLimit(inputs.currentConfigs(), name);
-        if (previousConfigs != null && !hasKeptPolicy(previousConfigs)) {
-            long previousLimit = parseLimit(overlayConfigs(previousConfigs), name);
-            if (currentLimit == previousLimit || isDerivedLimit(name, currentLimit, previousConfigs)) {
-                return originLimit;
-            }
-            if (currentLimit == boundLimit(name, previousLimit)) {
-                return initialLimit;
-            }
+        Long storedLimit = inputs.keptLimits().get(name);
+        boolean policyKept =
+                hasKeptPolicy(previousConfigs == null ? inputs.origin().configs() : previousConfigs);
+        boolean derived = (name.equals(RETENTION_MS_CONFIG) && hasSuspendedBound())
+                || (name.equals(CLEANUP_POLICY_CONFIG) && inputs.compaction() == CopyInputs.Compaction.SUSPENDED)
+                || (previousConfigs != null && !policyKept && isDerivedLimit(name, currentLimit, previousConfigs));
+        if (!derived && (currentLimit > initialLimit || (policyKept && currentLimit == initialLimit))) {
+            keptLimits.put(name, currentLimit);
+        } else if (storedLimit != null && storedLimit <= currentLimit) {
+            keptLimits.put(name, storedLimit);
         }
-        return Math.max(currentLimit, initialLimit);
+        long formerLimit = Math.min(currentLimit, originLimit);
+        if (formerLimit > initialLimit && !hasSuspendedBound()) {
+            // A bound does not shorten an existing copy.
+            if (formerLimit < originLimit) {
+                keptLimits.put(name, formerLimit);
+            }
+            initialLimit = formerLimit;
+        }
+        return Math.max(initialLimit, keptLimits.getOrDefault(name, initialLimit));
+    }
+
+    private boolean hasSuspendedBound() {
+        Map<String, String> previousConfigs = inputs.previousOriginConfigs();
+        return previousConfigs != null
+                && parseLimit(inputs.currentConfigs(), RETENTION_MS_CONFIG) == getSuspendedBoundMs(previousConfigs);
+    }
+
+    /** One millisecond less than the origin's time distinguishes a suspended bound from a copy that never had one. */
+    private static long getSuspendedBoundMs(Map<String, String> originConfigs) {
+        return Math.min(parseLimit(originConfigs, RETENTION_MS_CONFIG), MAX_FINITE_RETENTION_MS) - 1;
+    }
+
+    private boolean lacksTieredStorage() {
+        return isTiered(inputs.origin().configs())
+                && (!isTiered(requestedConfigs) || inputs.rejectedNames().contains(REMOTE_LOG_STORAGE_ENABLE_CONFIG));
     }
 
     /** The limits of an uncompacted copy of a compacted origin are its own, even where they equal the origin's. */
@@ -138,6 +214,10 @@ public final class CopyRetention {
     }
 
     private boolean isDerivedLimit(String name, long limit, Map<String, String> originConfigs) {
+        long originLimit = parseLimit(overlayConfigs(originConfigs), name);
+        if (limit == originLimit || limit == boundLimit(name, originLimit)) {
+            return true;
+        }
         return name.equals(RETENTION_BYTES_CONFIG)
                 ? GROWTH_FACTORS.stream().anyMatch(factor -> scaleSizeLimit(originConfigs, factor) == limit)
                 : name.equals(CLEANUP_POLICY_CONFIG) && inputs.compaction() == CopyInputs.Compaction.RESUMING;
@@ -148,10 +228,8 @@ public final class CopyRetention {
         if (!name.equals(RETENTION_MS_CONFIG) || !hasDeletePolicy(requestedConfigs)) {
             return limit;
         }
-        Map<String, String> originConfigs = inputs.origin().configs();
-        if (isTiered(originConfigs)
-                && (!isTiered(requestedConfigs) || inputs.rejectedNames().contains(REMOTE_LOG_STORAGE_ENABLE_CONFIG))) {
-            long localRetentionMs = CopyConfigs.getNumber(originConfigs, LOCAL_LOG_RETENTION_MS_CONFIG, 0);
+        if (lacksTieredStorage()) {
+            long localRetentionMs = CopyConfigs.getNumber(inputs.origin().configs(), LOCAL_LOG_RETENTION_MS_CONFIG, 0);
             return Math.min(limit, Math.max(localRetentionMs, DEFAULT_RETENTION_MS));
         }
         // Kafka Streams purges these topics with DeleteRecords.
@@ -170,8 +248,9 @@ public final class CopyRetention {
     private long scaleSizeLimit(Map<String, String> originConfigs, double growthFactor) {
         double originSize = parseLimit(overlayConfigs(originConfigs), RETENTION_BYTES_CONFIG)
                 + 2.0 * CopyConfigs.getSegmentBytes(originConfigs);
+        double copySize = Math.min(originSize * MAX_GROWTH_FACTOR, originSize * growthFactor + UNMEASURED_GROWTH_BYTES);
         // The conversion saturates at UNLIMITED. The last term avoids round numbers, which operators choose.
-        return (long) (originSize * growthFactor + RECORD_GROWTH_BYTES);
+        return (long) (copySize + RECORD_GROWTH_BYTES);
     }
 
     private Map<String, String> overlayConfigs(Map<String, String> originConfigs) {

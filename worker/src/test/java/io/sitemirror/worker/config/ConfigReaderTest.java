@@ -139,6 +139,8 @@ class ConfigReaderTest {
                 "topics:\n  exclude: |\n    a\n    b",
                 "topics:\n  exclude:\n    -",
                 "topics:\n  exclude:",
+                "topics:\n  exclude:\n    -salaries",
+                "groups:\n  exclude:\n    -payroll",
                 "flows:",
                 "topics: {exclude: [pii secret]}",
                 "topics: {exclude: ['a, b']}",

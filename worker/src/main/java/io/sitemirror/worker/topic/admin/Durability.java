@@ -32,6 +32,11 @@ public record Durability(short replicationFactor) {
         return (replicationFactor + 1) / 2;
     }
 
+    /** Returns the fix for topics that get a lower {@code min.insync.replicas} than {@code expectedCount}. */
+    public static String describeFix(int expectedCount) {
+        return "Set replication.factor to at least " + (2 * expectedCount - 1) + ".";
+    }
+
     /** Returns the definition of a topic with these settings, which {@code configs} can override. */
     public NewTopic defineTopic(String name, int partitionCount, Map<String, String> configs) {
         Map<String, String> allConfigs = new HashMap<>(configs);

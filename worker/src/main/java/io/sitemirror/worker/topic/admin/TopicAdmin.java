@@ -38,6 +38,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -49,7 +50,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  */
 public final class TopicAdmin {
     private static final int MAX_TOPICS_PER_REQUEST = 300;
-    private static final int DESCRIBE_TIMEOUT_MS = 5_000;
+    static final int DESCRIBE_TIMEOUT_MS = 5_000;
 
     /** A smaller log may consist of markers, and is far below any size limit of a copy. */
     private static final int MIN_MEASURED_LOG_BYTES = 256 << 10;
@@ -208,7 +209,8 @@ public final class TopicAdmin {
         List<TopicPartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> new TopicPartition(name, index))
                 .toList();
-        if (listOffsets(partitions, OffsetSpec.latest()).values().stream().allMatch(offset -> offset == 0)) {
+        if (listOffsets(partitions, partition -> OffsetSpec.latest()).values().stream()
+                .allMatch(offset -> offset == 0)) {
             return new TopicContent(false, Set.of());
         }
         try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_UNCOMMITTED)) {
@@ -232,9 +234,9 @@ public final class TopicAdmin {
                 .forEach(replica ->
                         logSizes.merge(replica.getKey(), replica.getValue().size(), Math::max));
         logSizes.values().removeIf(size -> size < MIN_MEASURED_LOG_BYTES);
-        Map<TopicPartition, Long> startOffsets = listOffsets(logSizes.keySet(), OffsetSpec.earliest());
+        Map<TopicPartition, Long> startOffsets = listOffsets(logSizes.keySet(), partition -> OffsetSpec.earliest());
         Map<String, Long> recordSizes = new HashMap<>();
-        listOffsets(logSizes.keySet(), OffsetSpec.latest()).forEach((partition, endOffset) -> {
+        listOffsets(logSizes.keySet(), partition -> OffsetSpec.latest()).forEach((partition, endOffset) -> {
             long offsetCount = endOffset - startOffsets.getOrDefault(partition, 0L);
             if (offsetCount > 0) {
                 recordSizes.merge(partition.topic(), logSizes.getOrDefault(partition, 0L) / offsetCount, Math::min);
@@ -243,11 +245,30 @@ public final class TopicAdmin {
         return recordSizes;
     }
 
-    private Map<TopicPartition, Long> listOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
+    /** Returns the {@code min.insync.replicas} that the topic would inherit from the brokers. */
+    public int getDefaultMinInSyncReplicas(String name) {
+        DescribeConfigsOptions options =
+                new DescribeConfigsOptions().includeSynonyms(true).timeoutMs(DESCRIBE_TIMEOUT_MS);
+        return getResult(admin.describeConfigs(List.of(toResource(name)), options)
+                        .all())
+                .values()
+                .stream()
+                .flatMap(config -> config.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG).synonyms().stream())
+                .filter(synonym -> synonym.source() != ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+                .mapToInt(synonym -> Integer.parseInt(synonym.value().strip()))
+                .findFirst()
+                .orElse(1);
+    }
+
+    public UnreadRecordScanner createUnreadRecordScanner() {
+        return new UnreadRecordScanner(admin, this);
+    }
+
+    Map<TopicPartition, Long> listOffsets(
+            Collection<TopicPartition> partitions, Function<TopicPartition, OffsetSpec> getSpec) {
         Map<TopicPartition, Long> offsets = new HashMap<>();
         getResult(admin.listOffsets(
-                                partitions.stream()
-                                        .collect(Collectors.toMap(partition -> partition, partition -> spec)),
+                                partitions.stream().collect(Collectors.toMap(partition -> partition, getSpec)),
                                 new ListOffsetsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
                         .all())
                 .forEach((partition, result) -> offsets.put(partition, result.offset()));

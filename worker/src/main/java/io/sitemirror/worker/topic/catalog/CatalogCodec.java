@@ -13,6 +13,7 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry.ClusterBinding;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.CompactionSuspension;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.KeptLimits;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ListingComplete;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.RequiredBatchSize;
@@ -61,6 +62,11 @@ final class CatalogCodec {
             message.getRequiredBatchSizeBuilder().setName(size.name()).setSizeInBytes(size.sizeInBytes());
         } else if (entry instanceof CompactionSuspension suspension) {
             message.getCompactionSuspensionBuilder().setName(suspension.name()).setNonce(suspension.nonce());
+        } else if (entry instanceof KeptLimits kept) {
+            message.getKeptLimitsBuilder()
+                    .setName(kept.name())
+                    .setTopicId(TopicIds.toProto(kept.topicId()))
+                    .putAllLimits(kept.limits());
         } else {
             message.setListingComplete(true);
         }
@@ -112,6 +118,11 @@ final class CatalogCodec {
                 new CompactionSuspension(
                         message.getCompactionSuspension().getName(),
                         message.getCompactionSuspension().getNonce());
+            case KEPT_LIMITS ->
+                new KeptLimits(
+                        message.getKeptLimits().getName(),
+                        TopicIds.fromProto(message.getKeptLimits().getTopicId()),
+                        Map.copyOf(message.getKeptLimits().getLimitsMap()));
             case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
         };
     }

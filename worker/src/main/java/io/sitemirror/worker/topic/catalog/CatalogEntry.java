@@ -125,6 +125,18 @@ public sealed interface CatalogEntry {
         }
     }
 
+    /** By config name, the limits below which the incarnation {@code topicId} of a copy does not follow its origin. */
+    record KeptLimits(String name, Uuid topicId, Map<String, Long> limits) implements CatalogEntry {
+        static String toKey(String name) {
+            return VERSION_2_KEY_PREFIX + "kept-limits/" + name;
+        }
+
+        @Override
+        public String getKey() {
+            return toKey(name);
+        }
+    }
+
     /** Exists until a copy's compaction has resumed. Another {@code nonce} extends the suspension. */
     record CompactionSuspension(String name, long nonce) implements CatalogEntry {
         static String toKey(String name) {

@@ -8,6 +8,7 @@ import io.sitemirror.worker.topic.TopicNames;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Adoption;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.CompactionSuspension;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.KeptLimits;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ListingComplete;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.RequiredBatchSize;
@@ -46,6 +47,13 @@ public record CatalogState(Map<String, CatalogEntry> entries) {
                         && adoption.topicId().equals(topicId)
                 ? adoption
                 : null;
+    }
+
+    public Map<String, Long> getKeptLimits(String name, Uuid topicId) {
+        return entries.get(KeptLimits.toKey(name)) instanceof KeptLimits kept
+                        && kept.topicId().equals(topicId)
+                ? kept.limits()
+                : Map.of();
     }
 
     /** Returns 0 if the copy has rejected no batch. */

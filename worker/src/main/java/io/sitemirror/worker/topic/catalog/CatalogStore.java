@@ -4,6 +4,7 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.SiteIdentity;
 import io.sitemirror.worker.coordination.SiteRegistry;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.CopyRequirements;
@@ -43,6 +44,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,6 +198,7 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
                     completeIdentity();
                     endOffset = Math.max(1, appendPendingEntries());
                     problems.clear(PROBLEM_KIND, CatalogLog.TOPIC);
+                    problems.clear(PROBLEM_KIND, GroupRecord.TOPIC);
                 }
                 if (lossDetector.isLost()) {
                     fatalError.complete("Topic " + CatalogLog.TOPIC + " was deleted, or the Kafka cluster of site "
@@ -277,6 +280,15 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
     }
 
     private void reportFailure(KafkaException failure) {
+        if (failure instanceof TopicAuthorizationException denial
+                && denial.unauthorizedTopics().contains(GroupRecord.TOPIC)) {
+            problems.report(
+                    PROBLEM_KIND,
+                    GroupRecord.TOPIC,
+                    "Nothing is copied at site " + site + ". " + failure.getMessage() + ".",
+                    "Grant the workers Read on topic " + GroupRecord.TOPIC + ".");
+            return;
+        }
         problems.report(
                 PROBLEM_KIND,
                 CatalogLog.TOPIC,

@@ -6,14 +6,15 @@ import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.admin.ConfigRejection;
 import io.sitemirror.worker.topic.admin.Durability;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.KeptLimits;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
@@ -33,8 +34,7 @@ final class CopyConfigurator {
     /** A topic that was just created. */
     record CreatedCopy(Uuid topicId, int maxMessageBytes) {}
 
-    private record Derivation(
-            CopyInputs inputs, Map<String, String> configs, List<String> keptNames, boolean lacksTieredStorage) {}
+    private record Derivation(CopyInputs inputs, Map<String, String> configs, CopyRetention retention) {}
 
     /** By the copy's topic ID, the origin that it still follows while the catalog already has a later one. */
     private final Map<Uuid, OriginTopic> followedOrigins = new HashMap<>();
@@ -44,6 +44,8 @@ final class CopyConfigurator {
     private final TopicConfigCache configCache;
     private final RejectedConfigs rejectedConfigs;
     private final CompactionSuspensions suspensions;
+    private final UnreadRecordGuard unreadRecords;
+    private final CopyProblems copyProblems;
     private Map<String, Long> recordSizes = Map.of();
     private long nextMeasurementNanos;
 
@@ -52,6 +54,8 @@ final class CopyConfigurator {
         configCache = new TopicConfigCache(context);
         rejectedConfigs = new RejectedConfigs(context);
         suspensions = new CompactionSuspensions(context);
+        unreadRecords = new UnreadRecordGuard(context);
+        copyProblems = new CopyProblems(context);
         nextMeasurementNanos = context.nanoClock().getAsLong();
     }
 
@@ -65,7 +69,8 @@ final class CopyConfigurator {
                 durability.defineTopic(
                         name,
                         origin.partitionCount(),
-                        deriveConfigs(name, origin, Map.of(), Map.of()).configs())));
+                        deriveConfigs(name, origin, Map.of(), Map.of(), Map.of())
+                                .configs())));
         Map<String, CreatedCopy> copies = new HashMap<>();
         context.admin()
                 .createTopics(topics, (name, failure) -> {
@@ -92,17 +97,27 @@ final class CopyConfigurator {
         refreshInputs(copies);
         Map<String, Integer> messageLimits = new HashMap<>();
         Map<String, Map<String, String>> changes = new HashMap<>();
+        List<KeptLimits> changedLimits = new ArrayList<>();
         copies.forEach((name, copy) -> {
             Map<String, String> current = configCache.getConfigs(name);
             if (!current.isEmpty()) {
-                Derivation derivation = deriveConfigs(name, copy.origin(), current, findPreviousConfigs(copy));
-                reportRetention(name, derivation);
+                Map<String, Long> storedLimits = context.store().getState().getKeptLimits(name, copy.topicId());
+                Derivation derivation =
+                        deriveConfigs(name, copy.origin(), current, findPreviousConfigs(copy), storedLimits);
+                Map<String, Long> keptLimits = derivation.retention().getKeptLimits();
+                if (!keptLimits.equals(storedLimits)) {
+                    changedLimits.add(new KeptLimits(name, copy.topicId(), keptLimits));
+                }
+                copyProblems.reportRetention(
+                        name, derivation.retention(), derivation.configs(), unreadRecords.findSuspensionCause(name));
                 messageLimits.put(name, CopyConfigs.getMaxMessageBytes(derivation.configs()));
                 if (!current.entrySet().containsAll(derivation.configs().entrySet())) {
                     changes.put(name, selectChanges(current, derivation.configs()));
                 }
             }
         });
+        context.store().updateEntries(changedLimits, List.of());
+        copyProblems.reportDurability(copies.keySet(), configCache);
         Set<String> alteredNames = context.admin()
                 .alterConfigs(
                         changes,
@@ -126,6 +141,10 @@ final class CopyConfigurator {
     private void refreshInputs(Map<String, ExistingCopy> copies) {
         rejectedConfigs.expireRejections();
         derivations.keySet().retainAll(copies.keySet());
+        Map<String, Long> boundsMs = new HashMap<>();
+        derivations.forEach((name, derivation) ->
+                derivation.retention().findBoundMs().ifPresent(boundMs -> boundsMs.put(name, boundMs)));
+        unreadRecords.scanCopies(boundsMs);
         Map<String, Uuid> topicIds = new HashMap<>();
         Set<String> sizeLimitedNames = new HashSet<>();
         copies.forEach((name, copy) -> {
@@ -168,24 +187,24 @@ final class CopyConfigurator {
             String name,
             OriginTopic origin,
             Map<String, String> currentConfigs,
-            @Nullable Map<String, String> previousOriginConfigs) {
+            @Nullable Map<String, String> previousOriginConfigs,
+            Map<String, Long> keptLimits) {
         CopyInputs inputs = new CopyInputs(
                 origin,
                 currentConfigs,
                 previousOriginConfigs,
+                keptLimits,
                 context.config().get().topics().getOverrides(context.site(), origin.name()),
                 recordSizes.getOrDefault(name, 0L),
                 context.store().getState().getRequiredBatchSize(name),
                 suspensions.getCompaction(name),
+                unreadRecords.getBound(name),
                 rejectedConfigs.getOmittedNames(name));
         Derivation derivation = derivations.get(name);
         if (derivation == null || !derivation.inputs().equals(inputs)) {
             CopyRetention retention = new CopyRetention(inputs);
             derivation = new Derivation(
-                    inputs,
-                    CopyConfigs.intern(Map.copyOf(CopyConfigs.computeExpected(inputs))),
-                    retention.getKeptNames(),
-                    retention.lacksTieredStorage());
+                    inputs, CopyConfigs.intern(Map.copyOf(CopyConfigs.computeExpected(inputs))), retention);
             derivations.put(name, derivation);
         }
         return derivation;
@@ -224,29 +243,6 @@ final class CopyConfigurator {
                     validator);
         } catch (ApiException e) {
             reportFailure.accept(name, e);
-        }
-    }
-
-    private void reportRetention(String name, Derivation derivation) {
-        if (!derivation.keptNames().isEmpty()) {
-            Map<String, String> keptConfigs = new TreeMap<>(derivation.configs());
-            keptConfigs.keySet().retainAll(derivation.keptNames());
-            context.problems()
-                    .report(
-                            "copy_retention_differs",
-                            name,
-                            "The copy keeps " + keptConfigs
-                                    + ", because its origin's values could delete records that only the copy holds.",
-                            "Set these values, or the origin's, in topics.overrides.");
-        } else if (derivation.lacksTieredStorage()) {
-            context.problems()
-                    .report(
-                            "copy_retention_differs",
-                            name,
-                            "Only the origin has tiered storage, so the copy has the shorter retention.ms "
-                                    + derivation.configs().get(TopicConfig.RETENTION_MS_CONFIG) + ".",
-                            "Enable tiered storage at site " + context.site()
-                                    + ", or set retention.ms in topics.overrides.");
         }
     }
 }

@@ -117,6 +117,17 @@ class TransportAuthenticationTest extends TransportFixture {
                 .isEqualTo(MESSAGE);
     }
 
+    @Test
+    void reportsACertificateThatExpiresWhileInUse() throws Exception {
+        Path directory = createCredentials("north");
+        authority.issueCertificate(directory, "north", Duration.ofSeconds(4));
+        Node north = startNode("north", directory, TLS);
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() ->
+                        assertThat(north.problems().getProblems().toString()).contains("tls.certificate expired at"));
+    }
+
     private Node startWithBothAuthorities(String site, TestAuthority issuer) throws IOException {
         Path directory = createCredentials(site);
         TestAuthority.writeBundle(directory, authority, otherAuthority);

@@ -31,6 +31,7 @@ class CatalogCodecTest {
                 new CatalogEntry.ListingComplete(),
                 new CatalogEntry.RequiredBatchSize("north.orders", 5),
                 new CatalogEntry.CompactionSuspension("north.orders", 7),
+                new CatalogEntry.KeptLimits("north.orders", new Uuid(1, 2), Map.of("retention.ms", Long.MAX_VALUE)),
                 new CatalogEntry.Adoption(
                         "north.orders",
                         new Uuid(3, 4),

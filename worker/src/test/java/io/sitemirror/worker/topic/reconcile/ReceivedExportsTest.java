@@ -13,7 +13,6 @@ import io.sitemirror.worker.topic.TopicCodec;
 import io.sitemirror.worker.topic.export.ExportReceiver;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -55,8 +54,7 @@ class ReceivedExportsTest {
 
     private static void assertValidExports(SiteExports exports) {
         for (OriginTopic topic : exports.topics().values()) {
-            Map<String, String> configs = CopyConfigs.computeExpected(
-                    new CopyInputs(topic, Map.of(), Map.of(), Map.of(), 0, 0, CopyInputs.Compaction.NORMAL, Set.of()));
+            Map<String, String> configs = CopyConfigs.computeExpected(CopyInputs.forNewCopy(topic, Map.of()));
             assertThat(configs).doesNotContainKey("min.insync.replicas");
             assertThat(Integer.parseInt(configs.get("max.message.bytes"))).isPositive();
             assertThat(Integer.parseInt(configs.get("segment.bytes"))).isGreaterThanOrEqualTo(1 << 20);

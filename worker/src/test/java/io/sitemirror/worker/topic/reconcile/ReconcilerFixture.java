@@ -26,8 +26,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -46,6 +49,10 @@ final class ReconcilerFixture implements AutoCloseable {
                     "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
                     "create.topic.policy.class.name",
                     RestrictiveTopicPolicy.class.getName(),
+                    "log.initial.task.delay.ms",
+                    "0",
+                    "log.retention.check.interval.ms",
+                    "100",
                     "min.insync.replicas",
                     "2",
                     "allow.everyone.if.no.acl.found",
@@ -54,7 +61,7 @@ final class ReconcilerFixture implements AutoCloseable {
                     "LogAppendTime",
                     "log.message.timestamp.before.max.ms",
                     "60000"));
-    private final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
+    final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
     final Admin admin = kafka.createAdmin();
     final InternalTopics internalTopics = new InternalTopics(admin, config, problems);
     final CatalogStore store = startStore("harbor", config);
@@ -68,7 +75,7 @@ final class ReconcilerFixture implements AutoCloseable {
             new CycleProblems("harbor", problems),
             () -> System.nanoTime() + clockOffset.toNanos());
     private final TopicDiscovery discovery = new TopicDiscovery(context);
-    private final CopyReconciler copyReconciler = new CopyReconciler(context, (site, candidates) -> Map.of());
+    private CopyReconciler copyReconciler = createCopyReconciler();
     Set<String> unlistedTopics = Set.of();
     Set<AclBinding> exportedAcls = Set.of();
 
@@ -130,10 +137,52 @@ final class ReconcilerFixture implements AutoCloseable {
     }
 
     void produceRecord(String topic, String headerKey, Uuid originTopicId, int valueSize) {
+        ProducerRecord<String, String> record = new ProducerRecord<>(topic, "v".repeat(valueSize));
+        record.headers().add(headerKey, new OriginHeader(originTopicId, 0, 0).encode());
+        sendRecord(record);
+    }
+
+    /** The record fills more than half of the smallest segment. */
+    void produceOldRecord(String topic, Duration age) {
+        sendRecord(new ProducerRecord<>(topic, 0, System.currentTimeMillis() - age.toMillis(), "key", "v".repeat(700_000)));
+    }
+
+    long getStartOffset(String topic) {
+        TopicPartition partition = new TopicPartition(topic, 0);
+        return TopicAdmin.getResult(admin.listOffsets(Map.of(partition, OffsetSpec.earliest()))
+                        .partitionResult(partition))
+                .offset();
+    }
+
+    /** Waits until the broker has applied the current retention of every topic. */
+    void waitForRetentionCheck() {
+        String topic = "expiring-" + Uuid.randomUuid();
+        createTopic(topic, 1);
+        setConfigs(topic, Map.of("retention.ms", "1"));
+        for (long offset : List.of(1L, 2L)) {
+            produceOldRecord(topic, Duration.ZERO);
+            await().atMost(TIMEOUT).until(() -> getStartOffset(topic) == offset);
+        }
+    }
+
+    void commitOffset(String groupId, String topic, long offset) {
+        TopicAdmin.getResult(admin.alterConsumerGroupOffsets(
+                        groupId, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)))
+                .all());
+    }
+
+    /** Discards the leader's state in memory. */
+    void replaceLeader() {
+        copyReconciler = createCopyReconciler();
+    }
+
+    private CopyReconciler createCopyReconciler() {
+        return new CopyReconciler(context, (site, candidates) -> Map.of());
+    }
+
+    private void sendRecord(ProducerRecord<String, String> record) {
         try (KafkaProducer<String, String> producer =
                 new KafkaProducer<>(kafka.getClientProperties(), new StringSerializer(), new StringSerializer())) {
-            ProducerRecord<String, String> record = new ProducerRecord<>(topic, "v".repeat(valueSize));
-            record.headers().add(headerKey, new OriginHeader(originTopicId, 0, 0).encode());
             TopicAdmin.getResult(producer.send(record));
         }
     }

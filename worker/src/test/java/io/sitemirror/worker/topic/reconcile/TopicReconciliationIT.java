@@ -15,6 +15,7 @@ import io.sitemirror.worker.preflight.ClusterCheck;
 import io.sitemirror.worker.preflight.Findings;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -22,10 +23,13 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.export.SiteExports;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -153,12 +157,16 @@ class TopicReconciliationIT {
 
     @Test
     void scalesTheSizeLimitByTheMeasuredGrowthOfRecords() {
-        exportTopic("sized", 1, Map.of("retention.bytes", "10000000", "segment.bytes", "2000000"));
-        waitForConfigs("north.sized", Map.of("retention.bytes", Long.toString(14_000_000 * 8 + 49)));
+        exportTopic("sized", 1, Map.of("retention.bytes", "100000000", "segment.bytes", "2000000"));
+        waitForConfigs("north.sized", Map.of("retention.bytes", Long.toString(104_000_000 * 8 + 49)));
 
         harbor.produceRecord("north.sized", OriginHeader.KEY, getOriginId("sized"), 500_000);
         harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
-        waitForConfigs("north.sized", Map.of("retention.bytes", Long.toString(14_000_000 * 9 / 8 + 49)));
+        waitForConfigs("north.sized", Map.of("retention.bytes", Long.toString(104_000_000 * 9 / 8 + (256 << 20) + 49)));
+
+        // The smallest records can replace so small a log between two measurements.
+        exportTopic("sized", 1, Map.of("retention.bytes", "10000000", "segment.bytes", "2000000"));
+        waitForConfigs("north.sized", Map.of("retention.bytes", Long.toString(14_000_000 * 8 + 49)));
     }
 
     @Test
@@ -179,6 +187,94 @@ class TopicReconciliationIT {
         waitForConfigs(
                 "north.tiered", Map.of("retention.ms", "86400000", "flush.messages", "5", "segment.ms", "21600000"));
         assertThat(harbor.findProblems("north.tiered")).isEmpty();
+    }
+
+    @Test
+    void keepsAnOperatorsRecordsAfterTheOriginHasHadTheSameRetention() {
+        exportTopic("history", 1, Map.of("retention.ms", "86400000"));
+        waitForConfigs("north.history", Map.of("retention.ms", "86400000"));
+        harbor.setConfigs("north.history", Map.of("retention.ms", "-1"));
+        harbor.produceOldRecord("north.history", Duration.ofDays(3));
+        waitForProblem("north.history", "keeps {retention.ms=-1}");
+
+        exportTopic("history", 2, Map.of("retention.ms", "-1"));
+        waitForCopy("north.history", 2);
+        harbor.replaceLeader();
+        exportTopic("history", 3, Map.of("retention.ms", "86400000"));
+        waitForCopy("north.history", 3);
+
+        harbor.waitForRetentionCheck();
+        assertThat(harbor.getStartOffset("north.history")).isZero();
+    }
+
+    @Test
+    void expiresRecordsBeforeTheOriginDoesOnlyAfterEveryGroupHasReadThem() {
+        String copy = "north.counts-repartition";
+        exportTopic("counts-repartition", 1, Map.of("retention.ms", "-1", "segment.bytes", "1048576"));
+        waitForProblem(copy, "shorter retention.ms 604800000");
+        harbor.commitOffset("counts", copy, 0);
+        harbor.produceOldRecord(copy, Duration.ofDays(4));
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+        waitForProblem(copy, "group counts has yet to read");
+        waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
+
+        // Otherwise the first segment would protect the expired one after it.
+        getResult(harbor.admin
+                .deleteRecords(Map.of(new TopicPartition(copy, 0), RecordsToDelete.beforeOffset(1)))
+                .all());
+        harbor.produceOldRecord(copy, Duration.ofDays(10));
+        harbor.replaceLeader();
+        waitForProblem(copy, "group counts has yet to read");
+        harbor.waitForRetentionCheck();
+        assertThat(harbor.getStartOffset(copy)).isEqualTo(1);
+
+        harbor.commitOffset("counts", copy, 2);
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+        harbor.runCyclesUntil(() -> assertThat(harbor.getStartOffset(copy)).isEqualTo(2));
+    }
+
+    @Test
+    void reportsAnExistingUnboundedCopyAndDoesNotCreateOne() {
+        exportTopic("unbounded", 1, Map.of("retention.ms", "-1"));
+        waitForCopy("north.unbounded", 1);
+        exportTopic("unbounded", 1, Map.of("retention.ms", "-1", "remote.storage.enable", "true"));
+        waitForProblem("north.unbounded", "copy_unbounded");
+        assertThat(harbor.describeConfigs("north.unbounded")).containsEntry("retention.ms", "-1");
+
+        exportTopic("bounded", 1, Map.of("retention.ms", "900000000"));
+        waitForCopy("north.bounded", 1);
+        exportTopic("bounded", 1, Map.of("retention.ms", "-1", "remote.storage.enable", "true"));
+        waitForProblem("north.bounded", "shorter retention.ms 900000000");
+    }
+
+    @Test
+    void reportsCopiesThatAreLessDurableThanTheBrokersDefault() {
+        exportTopic("single-replica", 1, Map.of());
+        waitForProblem("harbor", "min.insync.replicas is below the brokers' 2");
+    }
+
+    @Test
+    void namesTheOffsetsTopicIfItMayNotBeDescribed() {
+        AclBinding denial = createAcl(TOPIC, "__consumer_offsets", "ANONYMOUS", DENY, AclOperation.DESCRIBE);
+        getResult(harbor.admin.createAcls(List.of(denial)).all());
+        await().atMost(TIMEOUT)
+                .until(() -> !getResult(
+                                harbor.admin.describeAcls(denial.toFilter()).values())
+                        .isEmpty());
+        ProblemRegistry problems = new ProblemRegistry();
+        try (CatalogStore store = CatalogStore.start(
+                "harbor", harbor.config, harbor.clients, harbor.admin, harbor.internalTopics, problems)) {
+            try {
+                await().atMost(TIMEOUT)
+                        .untilAsserted(() -> assertThat(problems.getProblems().toString())
+                                .contains("Grant the workers Read on topic __consumer_offsets")
+                                .doesNotContain("__sitemirror"));
+            } finally {
+                getResult(harbor.admin.deleteAcls(List.of(denial.toFilter())).all());
+            }
+            assertThat(store.getIdentity()).succeedsWithin(TIMEOUT);
+            await().atMost(TIMEOUT).until(() -> problems.getProblems().isEmpty());
+        }
     }
 
     @Test

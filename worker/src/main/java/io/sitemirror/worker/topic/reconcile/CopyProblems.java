@@ -1,0 +1,106 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import static org.apache.kafka.common.config.TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG;
+import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
+
+import io.sitemirror.worker.topic.CopyRetention;
+import io.sitemirror.worker.topic.admin.Durability;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.commons.lang3.math.NumberUtils;
+import org.apache.kafka.common.errors.ApiException;
+import org.jspecify.annotations.Nullable;
+
+/** Reports the copies that retain other records than their origins, or are less durable than the site's topics. */
+final class CopyProblems {
+    private static final long REFRESH_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private final ReconcilerContext context;
+    private int defaultMinInSyncReplicas;
+    private long nextRefreshNanos;
+
+    CopyProblems(ReconcilerContext context) {
+        this.context = context;
+        nextRefreshNanos = context.nanoClock().getAsLong();
+    }
+
+    void reportRetention(
+            String name, CopyRetention retention, Map<String, String> configs, @Nullable String suspensionCause) {
+        String cleanup = retention.findMissingCleanup();
+        String cleanupFix = "Set retention.ms in topics.overrides, which also expires unread records, or exclude the"
+                + " topic. For a tiered origin, you can instead enable tiered storage at this site.";
+        if (retention.isUnbounded()) {
+            context.problems()
+                    .report(
+                            "copy_unbounded",
+                            name,
+                            "Only the origin has " + cleanup + ", and the copy fills local disks with retention.ms "
+                                    + configs.get(RETENTION_MS_CONFIG)
+                                    + (suspensionCause == null ? "." : ", because " + suspensionCause + "."),
+                            suspensionCause == null
+                                    ? cleanupFix
+                                    : "Let the copy's groups catch up, or delete their offsets.");
+        }
+        if (!retention.getKeptNames().isEmpty()) {
+            Map<String, String> keptConfigs = new TreeMap<>(configs);
+            keptConfigs.keySet().retainAll(retention.getKeptNames());
+            context.problems()
+                    .report(
+                            "copy_retention_differs",
+                            name,
+                            "The copy keeps " + keptConfigs
+                                    + ", because its origin's values could delete records that only the copy holds.",
+                            "Set these values, or the origin's, in topics.overrides.");
+        } else if (retention.findBoundMs().isPresent() && !retention.isUnbounded()) {
+            context.problems()
+                    .report(
+                            "copy_retention_differs",
+                            name,
+                            "Only the origin has " + cleanup + ", so the copy has the shorter retention.ms "
+                                    + configs.get(RETENTION_MS_CONFIG) + " while no group lags.",
+                            cleanupFix);
+        }
+    }
+
+    void reportDurability(Set<String> names, TopicConfigCache configCache) {
+        long nowNanos = context.nanoClock().getAsLong();
+        if (nowNanos - nextRefreshNanos >= 0) {
+            names.stream()
+                    .filter(name -> !configCache.getConfigs(name).isEmpty())
+                    .findAny()
+                    .ifPresent(name -> refreshDefault(name, nowNanos));
+        }
+        List<String> affectedNames = names.stream()
+                .filter(name -> NumberUtils.toInt(
+                                configCache.getConfigs(name).get(MIN_IN_SYNC_REPLICAS_CONFIG), Integer.MAX_VALUE)
+                        < defaultMinInSyncReplicas)
+                .toList();
+        if (!affectedNames.isEmpty()) {
+            context.problems()
+                    .report(
+                            "copy_durability_lower",
+                            context.site(),
+                            "min.insync.replicas is below the brokers' %d on %d of the copies, such as %s."
+                                    .formatted(
+                                            defaultMinInSyncReplicas,
+                                            affectedNames.size(),
+                                            Collections.min(affectedNames)),
+                            Durability.describeFix(defaultMinInSyncReplicas)
+                                    + " Add replicas to existing copies and internal topics, and raise their"
+                                    + " min.insync.replicas.");
+        }
+    }
+
+    private void refreshDefault(String name, long nowNanos) {
+        nextRefreshNanos = nowNanos + REFRESH_INTERVAL_NANOS;
+        try {
+            defaultMinInSyncReplicas = context.admin().getDefaultMinInSyncReplicas(name);
+        } catch (ApiException e) {
+            context.problems().createFailureHandler("DescribeConfigs").accept(name, e);
+        }
+    }
+}

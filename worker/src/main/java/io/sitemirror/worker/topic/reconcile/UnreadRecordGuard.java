@@ -1,0 +1,66 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import io.sitemirror.worker.topic.CopyInputs;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
+import org.jspecify.annotations.Nullable;
+
+/** Suspends a copy's shorter retention time before it deletes records that a local group has yet to read. */
+final class UnreadRecordGuard {
+    private static final long SCAN_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private final Map<String, String> suspensionCauses = new HashMap<>();
+    private final ReconcilerContext context;
+    private Map<String, Long> scannedBoundsMs = Map.of();
+    private long lastScanNanos;
+
+    UnreadRecordGuard(ReconcilerContext context) {
+        this.context = context;
+    }
+
+    /** Scans the copies in {@code boundsMs}, which has their shorter retention times, if a scan is due. */
+    void scanCopies(Map<String, Long> boundsMs) {
+        if (boundsMs.equals(scannedBoundsMs) && context.nanoClock().getAsLong() - lastScanNanos < SCAN_INTERVAL_NANOS) {
+            return;
+        }
+        Map<TopicPartition, Long> minTimestamps = new HashMap<>();
+        boundsMs.forEach((name, boundMs) -> {
+            Local topic = Objects.requireNonNull(context.store().getState().getLocal(name));
+            // The other half of the time covers an outage of the workers.
+            long minTimestamp = Math.max(0, System.currentTimeMillis() - boundMs / 2);
+            for (int index = 0; index < topic.partitionCount(); index++) {
+                minTimestamps.put(new TopicPartition(name, index), minTimestamp);
+            }
+        });
+        suspensionCauses.clear();
+        scannedBoundsMs = Map.of();
+        try {
+            context.admin()
+                    .createUnreadRecordScanner()
+                    .findLaggingGroups(minTimestamps)
+                    .forEach((name, groupId) ->
+                            suspensionCauses.put(name, "group " + groupId + " has yet to read its older records"));
+        } catch (ApiException e) {
+            boundsMs.keySet().forEach(name -> suspensionCauses.put(name, "the groups' positions are unknown: " + e));
+        }
+        scannedBoundsMs = boundsMs;
+        lastScanNanos = context.nanoClock().getAsLong();
+    }
+
+    CopyInputs.Bound getBound(String name) {
+        if (!scannedBoundsMs.containsKey(name)) {
+            return CopyInputs.Bound.UNCHANGED;
+        }
+        return suspensionCauses.containsKey(name) ? CopyInputs.Bound.SUSPENDED : CopyInputs.Bound.APPLIED;
+    }
+
+    @Nullable
+    String findSuspensionCause(String name) {
+        return suspensionCauses.get(name);
+    }
+}
