@@ -261,7 +261,7 @@ public final class TopicAdmin {
     }
 
     public UnreadRecordScanner createUnreadRecordScanner() {
-        return new UnreadRecordScanner(admin, this);
+        return new UnreadRecordScanner(admin, this, clients);
     }
 
     Map<TopicPartition, Long> listOffsets(

@@ -6,8 +6,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
 
 /** Suspends a copy's shorter retention time before it deletes records that a local group has yet to read. */
@@ -45,7 +46,9 @@ final class UnreadRecordGuard {
                     .findLaggingGroups(minTimestamps)
                     .forEach((name, groupId) ->
                             suspensionCauses.put(name, "group " + groupId + " has yet to read its older records"));
-        } catch (ApiException e) {
+        } catch (InterruptException e) {
+            throw e;
+        } catch (KafkaException e) {
             boundsMs.keySet().forEach(name -> suspensionCauses.put(name, "the groups' positions are unknown: " + e));
         }
         scannedBoundsMs = boundsMs;

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -144,7 +145,8 @@ final class ReconcilerFixture implements AutoCloseable {
 
     /** The record fills more than half of the smallest segment. */
     void produceOldRecord(String topic, Duration age) {
-        sendRecord(new ProducerRecord<>(topic, 0, System.currentTimeMillis() - age.toMillis(), "key", "v".repeat(700_000)));
+        sendRecord(new ProducerRecord<>(
+                topic, 0, System.currentTimeMillis() - age.toMillis(), "key", "v".repeat(700_000)));
     }
 
     long getStartOffset(String topic) {
@@ -163,6 +165,12 @@ final class ReconcilerFixture implements AutoCloseable {
             produceOldRecord(topic, Duration.ZERO);
             await().atMost(TIMEOUT).until(() -> getStartOffset(topic) == offset);
         }
+    }
+
+    void deleteRecordsBefore(String topic, long offset) {
+        TopicAdmin.getResult(
+                admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
+                        .all());
     }
 
     void commitOffset(String groupId, String topic, long offset) {

@@ -28,8 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -219,9 +217,7 @@ class TopicReconciliationIT {
         waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
 
         // Otherwise the first segment would protect the expired one after it.
-        getResult(harbor.admin
-                .deleteRecords(Map.of(new TopicPartition(copy, 0), RecordsToDelete.beforeOffset(1)))
-                .all());
+        harbor.deleteRecordsBefore(copy, 1);
         harbor.produceOldRecord(copy, Duration.ofDays(10));
         harbor.replaceLeader();
         waitForProblem(copy, "group counts has yet to read");
@@ -231,6 +227,22 @@ class TopicReconciliationIT {
         harbor.commitOffset("counts", copy, 2);
         harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
         harbor.runCyclesUntil(() -> assertThat(harbor.getStartOffset(copy)).isEqualTo(2));
+    }
+
+    @Test
+    void keepsBackfilledUnreadRecordsWhenTheRecentEntryBeforeThemIsDeleted() {
+        String copy = "north.backfill-repartition";
+        exportTopic("backfill-repartition", 1, Map.of("retention.ms", "-1", "segment.bytes", "1048576"));
+        waitForConfigs(copy, Map.of("retention.ms", "604800000"));
+        harbor.produceOldRecord(copy, Duration.ZERO);
+        harbor.produceOldRecord(copy, Duration.ofDays(10));
+        harbor.commitOffset("backfill", copy, 1);
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+        waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
+
+        harbor.deleteRecordsBefore(copy, 1);
+        harbor.waitForRetentionCheck();
+        assertThat(harbor.getStartOffset(copy)).isEqualTo(1);
     }
 
     @Test
