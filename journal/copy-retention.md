@@ -38,6 +38,8 @@ segment more. A second segment covers the deletion of a segment whose records ar
 Copies of repartition topics, and untiered copies of tiered topics, get Kafka's default of 7 days. That bounds the disks, but it
 expires records whether or not a local group has read them. Existing copies are not shortened.
 
+The [independent check](data-safety-check.md) lost records through this expiry, the coincidence and the measured factor, and changed all three.
+
 ## Rejected configs
 
 A policy's message is free text, so the rejected config is found with `validateOnly` requests: one without all optional configs, then one
