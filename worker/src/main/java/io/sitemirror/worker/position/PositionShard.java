@@ -89,7 +89,10 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     private @Nullable Long barrierOffset;
 
     private long epochCheckIndex = Long.MIN_VALUE;
-    private boolean prepared;
+    /** The local commits before this time have been passed to the converter. */
+private long conversionNanos;
+
+private boolean prepared;
     private boolean restartDetected;
     private long continuityDeadlineNanos;
 
@@ -108,6 +111,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         id = session.getShard();
         scheduler = context.scheduler();
         startNanos = scheduler.getNanoTime();
+conversionNanos = startNanos;
         state = new ShardState(scope, scheduler, waitingPositions);
         summary = new ShardSummary(
                 context.problems(),
@@ -206,7 +210,12 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     }
 
     @Override
-    public long getCaughtUpNanos() {
+public long getOldestUnconvertedNanos() {
+return converter.getOldestWaitingNanos();
+}
+
+@Override
+public long getCaughtUpNanos() {
         return phase instanceof Running running ? running.reader().getCaughtUpNanos() : Long.MIN_VALUE;
     }
 
@@ -254,7 +263,8 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         ShardReader reader = running.reader();
         ShardCommitter committer = running.committer();
         committer.runTick(importProgress::finishTransaction);
-        converter.convertCommits(summary::checkGroup);
+        converter.convertCommits(conversionNanos, summary::checkGroup);
+conversionNanos = Math.max(conversionNanos, reader.getCaughtUpNanos());
         boolean merged = !committer.hasTransaction() && mergeCheckpoints(reader);
         checkLeaderEpoch(reader);
         boolean leaderChanged = reader.getReadPosition().leaderEpoch() != progress.getReadLeaderEpoch();

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import java.time.Duration;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
@@ -56,7 +57,9 @@ final class CopyingSite extends AbstractSite {
                 mesh.config,
                 catalog,
                 worker.problems);
-        return syncs.translator;
+        // A real client refreshes its metadata when a broker rejects the leader epoch of a periodic lookup.
+worker.process.scheduleRepeatedly(Duration.ofSeconds(5), syncs::requestUpdate);
+return syncs.translator;
     }
 
     boolean hasLiveWorker() {

@@ -15,6 +15,9 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
     /** The time from reading an age to a consumer's first fetch, in which a running lookup or commit completes. */
     private static final Duration START_DELAY = Duration.ofSeconds(1);
 
+    /** Workers update their status at this interval, so an age can be that old itself. */
+    private static final long STATUS_INTERVAL_MS = 100;
+
     /** An inactive group's offsets reflect each commit that is older than the age, unless a problem names the group. */
     void checkAges() {
         long nowNanos = mesh.simulation.getNanoTime();
@@ -82,7 +85,7 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
 
     /** Until its first import, a worker continues a stored age, which is outside this simulation. */
     private static long getAgeMs(CheckpointStatus status) {
-        return status.initialImportComplete() ? status.ageMs() : Long.MAX_VALUE;
+        return status.initialImportComplete() ? status.ageMs() + STATUS_INTERVAL_MS : Long.MAX_VALUE;
     }
 
     private boolean isAgeApplicable(CopyingSite target) {

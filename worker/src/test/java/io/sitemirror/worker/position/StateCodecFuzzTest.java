@@ -82,7 +82,7 @@ public class StateCodecFuzzTest {
                         MESH.simulation,
                         new ActivityDetector(MESH.simulation))
                 .planWrites();
-        new CommitConverter(state, SITE.workers.get(0).translator).convertCommits(group -> {});
+        new CommitConverter(state, SITE.workers.get(0).translator).convertCommits(0, group -> {});
         new ExpirySweep(state, MESH.simulation, 0).runStep(Duration.ZERO);
         StateCodec.drainClampedChanges(state);
         for (KeyValue change : StateCodec.drainChanges(state, progress)) {

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.position.ingest;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns local commits into checkpoints in origin coordinates, and seeds partitions that have no commit. */
 public final class CommitConverter {
+    /** The positions whose commits wait for a lookup, with a time before those commits, oldest first. */
+    private final Map<PositionState, Long> waitingSinceNanos = new LinkedHashMap<>();
+
     private final Seeder seeder;
     private final ShardState state;
     private final OffsetTranslator offsets;
@@ -29,16 +34,33 @@ public final class CommitConverter {
     /**
      * Converts the queued commits, and seeds the queued groups, each of which is passed to {@code onSeeded}. A commit that
      * cannot be converted yet is queued again when its partition changes.
+     *
+     * @param sinceNanos a time before the commits that were read since the last call
      */
-    public void convertCommits(Consumer<GroupState> onSeeded) {
+    public void convertCommits(long sinceNanos, Consumer<GroupState> onSeeded) {
         for (PositionState position : state.positionsToConvert.drain()) {
-            if (position.group.included
-                    && state.getScope().includesPartition(position.partition)
-                    && !tryConvert(position, position.getUnconvertedCommit())) {
-                tryConvert(position, position.getEarlierUnconvertedCommit());
-            }
+            boolean waiting = position.group.included
+&& state.getScope().includesPartition(position.partition)
+&& !tryConvert(position, position.getUnconvertedCommit());
+if (!waiting || tryConvert(position, position.getEarlierUnconvertedCommit())) {
+waitingSinceNanos.remove(position);
+}
+if (waiting) {
+waitingSinceNanos.putIfAbsent(position, sinceNanos);
+}
         }
         seeder.seedGroups(onSeeded);
+    }
+
+    /** Returns a time before the oldest commit that is not converted yet, or the maximum if there is none. */
+    public long getOldestWaitingNanos() {
+        for (var entries = waitingSinceNanos.entrySet().iterator(); entries.hasNext(); entries.remove()) {
+            Map.Entry<PositionState, Long> entry = entries.next();
+            if (entry.getKey().getUnconvertedCommit() != null) {
+                return entry.getValue();
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     private boolean tryConvert(PositionState position, PositionState.@Nullable LocalCommit commit) {
