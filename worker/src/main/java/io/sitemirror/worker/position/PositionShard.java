@@ -90,9 +90,9 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
 
     private long epochCheckIndex = Long.MIN_VALUE;
     /** The local commits before this time have been passed to the converter. */
-private long conversionNanos;
+    private long conversionNanos;
 
-private boolean prepared;
+    private boolean prepared;
     private boolean restartDetected;
     private long continuityDeadlineNanos;
 
@@ -111,7 +111,7 @@ private boolean prepared;
         id = session.getShard();
         scheduler = context.scheduler();
         startNanos = scheduler.getNanoTime();
-conversionNanos = startNanos;
+        conversionNanos = startNanos;
         state = new ShardState(scope, scheduler, waitingPositions);
         summary = new ShardSummary(
                 context.problems(),
@@ -210,12 +210,12 @@ conversionNanos = startNanos;
     }
 
     @Override
-public long getOldestUnconvertedNanos() {
-return converter.getOldestWaitingNanos();
-}
+    public long getOldestUnconvertedNanos() {
+        return converter.getOldestWaitingNanos();
+    }
 
-@Override
-public long getCaughtUpNanos() {
+    @Override
+    public long getCaughtUpNanos() {
         return phase instanceof Running running ? running.reader().getCaughtUpNanos() : Long.MIN_VALUE;
     }
 
@@ -264,7 +264,7 @@ public long getCaughtUpNanos() {
         ShardCommitter committer = running.committer();
         committer.runTick(importProgress::finishTransaction);
         converter.convertCommits(conversionNanos, summary::checkGroup);
-conversionNanos = Math.max(conversionNanos, reader.getCaughtUpNanos());
+        conversionNanos = Math.max(conversionNanos, reader.getCaughtUpNanos());
         boolean merged = !committer.hasTransaction() && mergeCheckpoints(reader);
         checkLeaderEpoch(reader);
         boolean leaderChanged = reader.getReadPosition().leaderEpoch() != progress.getReadLeaderEpoch();

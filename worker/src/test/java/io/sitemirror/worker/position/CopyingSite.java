@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position;
 
-import java.time.Duration;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
@@ -9,6 +8,7 @@ import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +58,8 @@ final class CopyingSite extends AbstractSite {
                 catalog,
                 worker.problems);
         // A real client refreshes its metadata when a broker rejects the leader epoch of a periodic lookup.
-worker.process.scheduleRepeatedly(Duration.ofSeconds(5), syncs::requestUpdate);
-return syncs.translator;
+        worker.process.scheduleRepeatedly(Duration.ofSeconds(5), syncs::requestUpdate);
+        return syncs.translator;
     }
 
     boolean hasLiveWorker() {

@@ -23,7 +23,7 @@ class PositionExpiryTest extends PositionScenario {
         east.commitPosition("other", ORIGIN, 30);
         removeAndWait(east);
         assertPositions(100, -1, 100);
-assertThat(harbor.getStatus("east")).anyMatch(status -> status.ageMs() >= 1_900);
+        assertThat(harbor.getStatus("east")).anyMatch(status -> status.ageMs() >= 1_900);
         assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(-1);
 
         east.setCatalogCurrent(true);

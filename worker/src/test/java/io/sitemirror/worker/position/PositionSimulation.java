@@ -44,7 +44,7 @@ final class PositionSimulation {
         OVERRIDDEN_REWIND
     }
 
-    private final CopyingMesh mesh;
+    final CopyingMesh mesh;
     private final Random random;
     private final FaultInjector faults;
     private final OracleResults results;

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@link PositionSimulation} for the seeds that {@link Seeds} selects. */
@@ -64,6 +65,15 @@ public class PositionSimulationTest {
                 (oracle, percentage) -> assertThat(statistics.violationCounts.getOrDefault(oracle, 0))
                         .as("seeds that violate %s", oracle)
                         .isLessThanOrEqualTo(statistics.seedCount.get() * percentage / 100));
+    }
+
+    @Test
+    void detectsTranslationsPastTheirCheckpoints() {
+        PositionSimulation simulation = new PositionSimulation(0);
+        simulation.mesh.sites.forEach(site -> site.coordinator.translationFilter =
+                commit -> commit.metadata().isEmpty() ? new OffsetAndMetadata(commit.offset() + 5) : commit);
+
+        assertThat(simulation.runEpisodes().violations).containsKeys(Oracle.NO_SKIP, Oracle.WITHIN_LOG);
     }
 
     /** Returns whether {@code seed} passed. */

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -51,6 +52,9 @@ final class SimulatedGroupCoordinator {
     final Set<String> unauthorizedGroups = new HashSet<>();
     TranslationListener listener = (commit, recordOffset, replacesOffset) -> {};
     Runnable beforeTranslation = () -> {};
+
+    /** Corrupts translations, to show that an oracle can fail. */
+    UnaryOperator<OffsetAndMetadata> translationFilter = UnaryOperator.identity();
 
     /** The coordinators handle one TxnOffsetCommit request at a time, and each takes this long. */
     Duration serviceTime = Duration.ZERO;
@@ -279,7 +283,8 @@ final class SimulatedGroupCoordinator {
                         producer,
                         commits.entrySet().stream()
                                 .filter(entry -> !rejections.containsKey(entry.getKey()))
-                                .map(entry -> createCommit(group, entry.getKey(), entry.getValue()))
+                                .map(entry ->
+                                        createCommit(group, entry.getKey(), translationFilter.apply(entry.getValue())))
                                 .toList());
         return rejections;
     }

@@ -26,8 +26,8 @@ public interface ExchangeShard {
     /** Returns the latest time at which all local commits are known to have been read. */
     long getCaughtUpNanos();
 
-/** Returns a time before the oldest commit that was read but is no checkpoint yet, or the maximum. */
-long getOldestUnconvertedNanos();
+    /** Returns a time before the oldest commit that was read but is no checkpoint yet, or the maximum. */
+    long getOldestUnconvertedNanos();
 
     void startCatchUp();
 }

@@ -127,7 +127,8 @@ public final class ExportSession implements ConnectionHandler {
         for (ExchangeShard shard : List.copyOf(unsentPositions.keySet())) {
             if (shard.getCaughtUpNanos() > nowNanos - MAX_TAIL_LAG_NANOS && encodePositions(shard)) {
                 completeShards.set(shard.getId().index());
-                completeNanos = Math.min(completeNanos, Math.min(shard.getCaughtUpNanos(), shard.getOldestUnconvertedNanos()));
+                completeNanos =
+                        Math.min(completeNanos, Math.min(shard.getCaughtUpNanos(), shard.getOldestUnconvertedNanos()));
             }
         }
         pollPending = false;

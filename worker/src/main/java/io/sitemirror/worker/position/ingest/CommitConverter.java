@@ -1,7 +1,5 @@
 package io.sitemirror.worker.position.ingest;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
@@ -10,6 +8,8 @@ import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -40,14 +40,14 @@ public final class CommitConverter {
     public void convertCommits(long sinceNanos, Consumer<GroupState> onSeeded) {
         for (PositionState position : state.positionsToConvert.drain()) {
             boolean waiting = position.group.included
-&& state.getScope().includesPartition(position.partition)
-&& !tryConvert(position, position.getUnconvertedCommit());
-if (!waiting || tryConvert(position, position.getEarlierUnconvertedCommit())) {
-waitingSinceNanos.remove(position);
-}
-if (waiting) {
-waitingSinceNanos.putIfAbsent(position, sinceNanos);
-}
+                    && state.getScope().includesPartition(position.partition)
+                    && !tryConvert(position, position.getUnconvertedCommit());
+            if (!waiting || tryConvert(position, position.getEarlierUnconvertedCommit())) {
+                waitingSinceNanos.remove(position);
+            }
+            if (waiting) {
+                waitingSinceNanos.putIfAbsent(position, sinceNanos);
+            }
         }
         seeder.seedGroups(onSeeded);
     }
