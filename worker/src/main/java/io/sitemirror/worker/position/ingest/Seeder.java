@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.ingest;
 
+import io.sitemirror.worker.position.model.TranslationState;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.sitemirror.client.OriginPosition;
@@ -147,11 +148,7 @@ final class Seeder {
             for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
                 TopicPartition partition = new TopicPartition(name, index);
                 PositionState position = group.positions.get(partition);
-                // Only a subscription replaces an offset that expired or was deleted.
-                if (position == null
-                        || (position.getCommittedOffset() == PositionState.NO_OFFSET
-                                && (reason == Reason.SUBSCRIBED || index >= firstNewIndex || !position.hasCheckpoints())
-                                && position.mergeVersions().getKind() == CheckpointVersion.Kind.RETIRED)) {
+                if (position == null || needsSeed(position, reason, index >= firstNewIndex)) {
                     seeds.put(
                             partition,
                             (index >= firstNewIndex || (restored && position == null)) ? Reason.INFERRED : reason);
@@ -160,6 +157,14 @@ final class Seeder {
         });
         return seeds;
     }
+
+/** Only a subscription replaces an offset that expired or was deleted. A recreated topic needs a new seed. */
+private static boolean needsSeed(PositionState position, Reason reason, boolean isNewPartition) {
+return position.getCommittedOffset() == PositionState.NO_OFFSET && switch (position.mergeVersions().getKind()) {
+case COMMIT -> false;
+case SEED -> isNewPartition && position.getTranslationState() == TranslationState.LOCAL;
+case RETIRED -> isNewPartition || reason == Reason.SUBSCRIBED || !position.hasCheckpoints();
+}; }
 
     private void seedPartition(GroupState group, TopicPartition partition, Reason reason) {
         PositionState position = state.findOrCreatePosition(group.name, partition);

@@ -357,6 +357,9 @@ public final class PositionState {
         earlierPendingCheckpoint = pendingCheckpoint;
     }
 
+/** Records that a known checkpoint translates to the committed offset. */
+public void confirmCheckpoints() { checkpointsOutdated = false; }
+
     public void writeTo(StoredPositionBlock.Position.Builder stored) {
         history.writeTo(stored.setCommittedOffset(committedOffset)
                 .setMetadataHash(metadataHash)
@@ -365,7 +368,7 @@ public final class PositionState {
                 .setDisplaced(displaced)
                 .setRewindCheckpointLost(rewindCheckpointLost)
                 .setRetirementTimeMs(retirementTimeMs)
-                .setRemovalPending(removalPending));
+                .setRemovalPending(removalPending).setCheckpointsOutdated(checkpointsOutdated));
     }
 
     /** Restores the scalars in {@code stored}, and the values that it names by table index. */
@@ -385,6 +388,7 @@ public final class PositionState {
         rewindCheckpointLost = stored.getRewindCheckpointLost();
         retirementTimeMs = stored.getRetirementTimeMs();
         removalPending = stored.getRemovalPending();
+checkpointsOutdated = stored.getCheckpointsOutdated();
         checkpoints.forEach(this::putCheckpoint);
         unconvertedCommit = commit;
         unclamped = storedUnclamped;
@@ -421,7 +425,7 @@ public final class PositionState {
     /** Ends the local run before a translation replaces the committed offset. */
     void prepareTranslation(boolean replayed, boolean unstoredRewind) {
         displaced |= hasOwnCommit() && isSubscribed();
-        checkpointsOutdated |= replayed;
+        checkpointsOutdated = replayed;
         rewindCheckpointLost |= unstoredRewind;
         refreshDue = false;
         overlap = null;
@@ -430,7 +434,6 @@ public final class PositionState {
 
     void putRemoteCheckpoint(Checkpoint checkpoint) {
         rewindCheckpointLost = false;
-        checkpointsOutdated &= checkpoint.version().passive();
         putCheckpoint(checkpoint);
     }
 
