@@ -1,5 +1,7 @@
 # Ordering positions, and the conflict rule
 
+The rule on this page was replaced; see [position-merge.md](position-merge.md).
+
 ## Problem
 
 Three sites hold commits for one group and partition. The newest must win, although a rewind is lower, a returning

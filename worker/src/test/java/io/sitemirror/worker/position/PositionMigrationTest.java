@@ -1,82 +1,97 @@
 package io.sitemirror.worker.position;
 
-import java.util.ArrayList;
-import java.util.Base64;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.header.Header;
-import java.io.IOException;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
-import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.testing.SimulatedLog;
-import org.junit.jupiter.api.Test;
-import java.util.function.UnaryOperator;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /**
  * Starts workers on the logs that those of release a0effeb wrote in the simulated mesh. Group billing is in a conflict
  * of North (503) and East (203). Group billing-1 ran at North up to 300, and was rewound to 120 at East.
  */
 class PositionMigrationTest {
- private final SimulatedMesh mesh = new SimulatedMesh(1, UnaryOperator.identity());
- private final SimulatedSite north = mesh.sites.get(0);
- private final SimulatedSite harbor = mesh.sites.get(2);
+    private final SimulatedMesh mesh = new SimulatedMesh(1, UnaryOperator.identity());
+    private final SimulatedSite north = mesh.sites.get(0);
+    private final SimulatedSite harbor = mesh.sites.get(2);
 
- /** A line is a batch: site index, topic, kind, producer ID, and each record's timestamp, key and value. */
- @BeforeEach
- void loadLogs() throws IOException {
-mesh.sites.forEach(site -> site.setEndOffset("north", 1_000));
-  mesh.sites.forEach(SimulatedSite::killWorkers);
-  try (InputStream input = getClass().getResourceAsStream("a0effeb-logs.txt")) {
-   new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().forEach(line -> appendBatch(line.split(" ", -1)));
-  }
-  mesh.advanceSeconds(60);
-  mesh.restoreAll();
-  mesh.advanceSeconds(10);
- }
+    /** A line is a batch: site index, topic, kind, producer ID, and each record's timestamp, key and value. */
+    @BeforeEach
+    void loadLogs() throws IOException {
+        mesh.sites.forEach(site -> site.setEndOffset("north", 1_000));
+        mesh.sites.forEach(SimulatedSite::killWorkers);
+        try (InputStream input = getClass().getResourceAsStream("a0effeb-logs.txt")) {
+            new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .forEach(line -> appendBatch(line.split(" ", -1)));
+        }
+        mesh.advanceSeconds(60);
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+    }
 
- @Test
- void storedConflictLastsUntilItIsResolved() {
-  assertThat(harbor.getProblemKinds()).containsExactly("position_conflict");
-  assertThat(commitAndFetch(north, "billing", 600)).containsExactly(600L, 203L, 203L);
+    @Test
+    void storedConflictLastsUntilItIsResolved() {
+        assertThat(harbor.getProblemKinds()).containsExactly("position_conflict");
+        assertThat(commitAndFetch(north, "billing", 600)).containsExactly(600L, 203L, 203L);
 
-  north.resolveConflicts("billing");
+        north.resolveConflicts("billing");
 
-  assertThat(commitAndFetch(north, "billing", 700)).containsOnly(700L);
-  assertThat(harbor.getProblemKinds()).isEmpty();
- }
+        assertThat(commitAndFetch(north, "billing", 700)).containsOnly(700L);
+        assertThat(harbor.getProblemKinds()).isEmpty();
+    }
 
- @Test
- void storedRewindSupersedesTheHigherCommitBeforeIt() {
-  assertThat(mesh.sites).map(site -> site.fetchPosition("billing-1", "north")).containsOnly(120L);
-  assertThat(commitAndFetch(harbor, "billing-1", 130)).containsOnly(130L);
-  assertThat(commitAndFetch(north, "billing-1", 140)).containsOnly(140L);
- }
+    @Test
+    void storedRewindSupersedesTheHigherCommitBeforeIt() {
+        assertThat(mesh.sites)
+                .map(site -> site.fetchPosition("billing-1", "north"))
+                .containsOnly(120L);
+        assertThat(commitAndFetch(harbor, "billing-1", 130)).containsOnly(130L);
+        assertThat(commitAndFetch(north, "billing-1", 140)).containsOnly(140L);
+    }
 
- private List<Long> commitAndFetch(SimulatedSite source, String group, long position) {
-  source.commitPosition(group, "north", position);
-  mesh.advanceSeconds(10);
-  return mesh.sites.stream().map(site -> site.fetchPosition(group, "north")).toList();
- }
+    private List<Long> commitAndFetch(SimulatedSite source, String group, long position) {
+        source.commitPosition(group, "north", position);
+        mesh.advanceSeconds(10);
+        return mesh.sites.stream()
+                .map(site -> site.fetchPosition(group, "north"))
+                .toList();
+    }
 
- private void appendBatch(String[] fields) {
-  SimulatedLog log = mesh.sites.get(Integer.parseInt(fields[0])).coordinator.getLog(fields[1], "billing");
-  LogBatch.Kind kind = LogBatch.Kind.valueOf(fields[2]);
-  ProducerIdentity producer = new ProducerIdentity("worker", Long.parseLong(fields[3]), (short) 0);
-  List<LogRecord> records = new ArrayList<>();
-  for (int index = 4; index < fields.length; index += 3) {
-   records.add(new LogRecord(0, Long.parseLong(fields[index]), decodeBytes(fields[index + 1]), decodeBytes(fields[index + 2]), new Header[0]));
-  }
-  switch (kind) {
-   case NON_TRANSACTIONAL -> log.appendRecords(records);
-   case TRANSACTIONAL -> log.appendTransactionalRecords(producer, records);
-   case COMMIT_MARKER, ABORT_MARKER -> log.appendMarker(producer, kind == LogBatch.Kind.COMMIT_MARKER);
-  }
- }
+    private void appendBatch(String[] fields) {
+        SimulatedLog log =
+                mesh.sites.get(Integer.parseInt(fields[0])).coordinator.getLog(fields[1], "billing");
+        LogBatch.Kind kind = LogBatch.Kind.valueOf(fields[2]);
+        ProducerIdentity producer = new ProducerIdentity("worker", Long.parseLong(fields[3]), (short) 0);
+        List<LogRecord> records = new ArrayList<>();
+        for (int index = 4; index < fields.length; index += 3) {
+            records.add(new LogRecord(
+                    0,
+                    Long.parseLong(fields[index]),
+                    decodeBytes(fields[index + 1]),
+                    decodeBytes(fields[index + 2]),
+                    new Header[0]));
+        }
+        switch (kind) {
+            case NON_TRANSACTIONAL -> log.appendRecords(records);
+            case TRANSACTIONAL -> log.appendTransactionalRecords(producer, records);
+            case COMMIT_MARKER, ABORT_MARKER -> log.appendMarker(producer, kind == LogBatch.Kind.COMMIT_MARKER);
+        }
+    }
 
- private static ByteBuffer decodeBytes(String text) { return ByteBuffer.wrap(Base64.getDecoder().decode(text)); }
+    private static ByteBuffer decodeBytes(String text) {
+        return ByteBuffer.wrap(Base64.getDecoder().decode(text));
+    }
 }

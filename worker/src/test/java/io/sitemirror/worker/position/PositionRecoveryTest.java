@@ -1,9 +1,9 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -154,19 +154,21 @@ class PositionRecoveryTest extends PositionScenario {
         assertPositions(110, 110, 110);
     }
 
-@Test
-void forgetsAMemberWhoseTombstoneWasCleanedWhileNoWorkerRan() {
-SimulatedLog log = east.coordinator.getLog(GroupRecord.TOPIC, GROUP);
-log.appendRecords(List.of(CoordinatorRecords.createPatternMember(GROUP, "member", "north.*"), CoordinatorRecords.createPatternMatches(GROUP, "north.*", List.of("north.orders"))));
-commitAndWait(east, 101);
-east.killWorkers();
-log.appendRecords(List.of(CoordinatorRecords.createPatternMember(GROUP, "member", null)));
-east.commitPosition("billing-1", ORIGIN, 1);
-east.coordinator.compactLog(GROUP);
-mesh.restoreAll();
-commitAndWait(north, 900);
-mesh.advanceSeconds(10);
+    @Test
+    void forgetsAMemberWhoseTombstoneWasCleanedWhileNoWorkerRan() {
+        SimulatedLog log = east.coordinator.getLog(GroupRecord.TOPIC, GROUP);
+        log.appendRecords(List.of(
+                CoordinatorRecords.createPatternMember(GROUP, "member", "north.*"),
+                CoordinatorRecords.createPatternMatches(GROUP, "north.*", List.of("north.orders"))));
+        commitAndWait(east, 101);
+        east.killWorkers();
+        log.appendRecords(List.of(CoordinatorRecords.createPatternMember(GROUP, "member", null)));
+        east.commitPosition("billing-1", ORIGIN, 1);
+        east.coordinator.compactLog(GROUP);
+        mesh.restoreAll();
+        commitAndWait(north, 900);
+        mesh.advanceSeconds(10);
 
-assertPositions(900, 900, 900);
-}
+        assertPositions(900, 900, 900);
+    }
 }

@@ -1,100 +1,111 @@
 package io.sitemirror.worker.position;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import io.sitemirror.worker.topic.RemoteTopic;
-import io.sitemirror.worker.position.session.ShardId;
-import org.junit.jupiter.api.Test;
-import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 /** Partitions in which a group has no offset, because they are new or its offsets were deleted with a copy. */
 class SeedingTest extends PositionScenario {
- @Test
- void seedsPartitionsThatAreAddedWhileTheGroupsSiteIsDark() {
-  east.joinGroup(GROUP, List.of(ORIGIN));
-  commitAndWait(east, 200);
-  east.stopSite();
-  mesh.sites.forEach(site -> site.setPartitionCount(40));
-  mesh.advanceSeconds(3);
-  assertThat(fetchPosition(harbor, GROUP, 39)).isZero();
-  assertThat(fetchPosition(north, GROUP, 39)).isZero();
-  mesh.restoreAll();
-  mesh.advanceSeconds(6);
-  assertThat(fetchPosition(east, GROUP, 39)).isZero();
- }
+    @Test
+    void seedsPartitionsThatAreAddedWhileTheGroupsSiteIsDark() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(east, 200);
+        east.stopSite();
+        mesh.sites.forEach(site -> site.setPartitionCount(40));
+        mesh.advanceSeconds(3);
+        assertThat(fetchPosition(harbor, GROUP, 39)).isZero();
+        assertThat(fetchPosition(north, GROUP, 39)).isZero();
+        mesh.restoreAll();
+        mesh.advanceSeconds(6);
+        assertThat(fetchPosition(east, GROUP, 39)).isZero();
+    }
 
- @Test
- void seedsANewOriginOfATopicThatTheGroupReads() {
-  TopicCatalog catalog = east.catalog.get();
-  east.catalog.set(new TopicCatalog(true, Map.of(), catalog.remoteTopics(), Map.of()));
-  east.joinGroup(GROUP, List.of(ORIGIN));
-  commitAndWait(east, 200);
-  east.catalog.set(catalog);
-  mesh.advanceSeconds(3);
-  assertThat(east.fetchPosition(GROUP, "east")).isZero();
- }
+    @Test
+    void seedsANewOriginOfATopicThatTheGroupReads() {
+        TopicCatalog catalog = east.catalog.get();
+        east.catalog.set(new TopicCatalog(true, Map.of(), catalog.remoteTopics(), Map.of()));
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(east, 200);
+        east.catalog.set(catalog);
+        mesh.advanceSeconds(3);
+        assertThat(east.fetchPosition(GROUP, "east")).isZero();
+    }
 
- @Test
- void restoresTheSitesOwnPositionInARecreatedCopy() {
-  commitAndWait(east, 200);
-  TopicCatalog catalog = east.catalog.get();
-  Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
-  RemoteTopic copy = copies.remove("north.orders");
-  east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), Map.copyOf(copies), Map.of()));
-  east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
-  mesh.advanceSeconds(2);
-  east.killWorkers();
-  copies.put("north.orders", new RemoteTopic(copy.origin(), "north.orders", new Uuid(2, 2), 1, 1 << 20, true));
-  east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
-  mesh.restoreAll();
-  mesh.advanceSeconds(10);
-  assertPositions(200, 200, 200);
- }
+    @Test
+    void restoresTheSitesOwnPositionInARecreatedCopy() {
+        commitAndWait(east, 200);
+        TopicCatalog catalog = east.catalog.get();
+        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
+        RemoteTopic copy = copies.remove("north.orders");
+        east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), Map.copyOf(copies), Map.of()));
+        east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
+        mesh.advanceSeconds(2);
+        east.killWorkers();
+        copies.put("north.orders", new RemoteTopic(copy.origin(), "north.orders", new Uuid(2, 2), 1, 1 << 20, true));
+        east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+        assertPositions(200, 200, 200);
+    }
 
- @Test
- void seedsAGroupThatIsDeclaredLatestAtTheEndExceptInNewPartitions() {
-  configureGroups("latest: [other]");
-  mesh.sites.forEach(site -> site.setPartitionCount(2));
-  mesh.advanceSeconds(1);
-  north.joinGroup("other", List.of(ORIGIN));
-  north.commitPosition("other", ORIGIN, 1_000);
-  mesh.advanceSeconds(3);
-  mesh.sites.forEach(site -> site.setEndOffset(ORIGIN, 1_200));
-  mesh.sites.forEach(site -> site.setPartitionCount(3));
-  mesh.advanceSeconds(3);
-  assertThat(fetchPosition(east, "other", 1)).isEqualTo(1_000);
-  assertThat(fetchPosition(east, "other", 2)).isZero();
- }
+    @Test
+    void seedsAGroupThatIsDeclaredLatestAtTheEndExceptInNewPartitions() {
+        configureGroups("latest: [other]");
+        mesh.sites.forEach(site -> site.setPartitionCount(2));
+        mesh.advanceSeconds(1);
+        north.joinGroup("other", List.of(ORIGIN));
+        north.commitPosition("other", ORIGIN, 1_000);
+        mesh.advanceSeconds(3);
+        mesh.sites.forEach(site -> site.setEndOffset(ORIGIN, 1_200));
+        mesh.sites.forEach(site -> site.setPartitionCount(3));
+        mesh.advanceSeconds(3);
+        assertThat(fetchPosition(east, "other", 1)).isEqualTo(1_000);
+        assertThat(fetchPosition(east, "other", 2)).isZero();
+    }
 
- @Test
- void groupThatNeedsTooManySeedsIsReportedAndAffectsNoOther() {
-  mesh.sites.forEach(site -> site.setPartitionCount(30_000));
-  mesh.advanceSeconds(1);
-  north.joinGroup("billing-1", List.of(ORIGIN));
-  north.commitPosition("billing-1", ORIGIN, 5);
-  commitAndWait(north, 200);
-  assertPositions(200, 200, 200);
-  assertThat(fetchPosition(east, "billing-1", 0)).isEqualTo(5);
-  assertThat(fetchPosition(east, "billing-1", 1)).isEqualTo(-1);
-  assertThat(north.getProblemKinds()).containsOnly("position_limit_exceeded");
- }
+    @Test
+    void groupThatNeedsTooManySeedsIsReportedAndAffectsNoOther() {
+        mesh.sites.forEach(site -> site.setPartitionCount(30_000));
+        mesh.advanceSeconds(1);
+        north.joinGroup("billing-1", List.of(ORIGIN));
+        north.commitPosition("billing-1", ORIGIN, 5);
+        commitAndWait(north, 200);
+        assertPositions(200, 200, 200);
+        assertThat(fetchPosition(east, "billing-1", 0)).isEqualTo(5);
+        assertThat(fetchPosition(east, "billing-1", 1)).isEqualTo(-1);
+        assertThat(north.getProblemKinds()).containsOnly("position_limit_exceeded");
+    }
 
- @Test
- void storesAHugeSubscriptionBelowTheMessageLimit() {
-  north.coordinator.setSubscribedTopics("billing-1", IntStream.range(0, 40_000).mapToObj(index -> "topic-with-a-long-name-" + index).toList());
-  commitAndWait(north, 20);
-  assertPositions(20, 20, 20);
-  assertThat(north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).getRecordHistory().stream().mapToInt(record -> record.value() == null ? 0 : record.value().remaining()).max().orElseThrow()).isBetween(100_000, 600_000);
- }
+    @Test
+    void storesAHugeSubscriptionBelowTheMessageLimit() {
+        north.coordinator.setSubscribedTopics(
+                "billing-1",
+                IntStream.range(0, 40_000)
+                        .mapToObj(index -> "topic-with-a-long-name-" + index)
+                        .toList());
+        commitAndWait(north, 20);
+        assertPositions(20, 20, 20);
+        assertThat(north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).getRecordHistory().stream()
+                        .mapToInt(record ->
+                                record.value() == null ? 0 : record.value().remaining())
+                        .max()
+                        .orElseThrow())
+                .isBetween(100_000, 600_000);
+    }
 
- private static long fetchPosition(SimulatedSite site, String group, int partition) {
-  GroupRecord.OffsetCommit commit = site.coordinator.fetchOffset(group, new TopicPartition(site.getPartition(ORIGIN).topic(), partition));
-  return commit == null ? -1 : commit.offset() - site.getShift(ORIGIN);
- }
+    private static long fetchPosition(SimulatedSite site, String group, int partition) {
+        GroupRecord.OffsetCommit commit = site.coordinator.fetchOffset(
+                group, new TopicPartition(site.getPartition(ORIGIN).topic(), partition));
+        return commit == null ? -1 : commit.offset() - site.getShift(ORIGIN);
+    }
 }

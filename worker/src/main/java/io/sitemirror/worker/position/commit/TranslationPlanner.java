@@ -166,7 +166,7 @@ public final class TranslationPlanner {
     public void confirmWrite(Write write) {
         if (write.position().isImported()
                 && write.position().getCommittedOffset() == write.local().offset()) {
-write.position().confirmCheckpoints();
+            write.position().confirmCheckpoints();
             state.setLineage(write.position(), write.lineage());
             state.setUnclamped(write.position(), write.getUnclamped());
         }

@@ -1,12 +1,12 @@
 package io.sitemirror.worker.position.ingest;
 
-import io.sitemirror.worker.position.model.TranslationState;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
+import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
@@ -158,13 +158,15 @@ final class Seeder {
         return seeds;
     }
 
-/** Only a subscription replaces an offset that expired or was deleted. A recreated topic needs a new seed. */
-private static boolean needsSeed(PositionState position, Reason reason, boolean isNewPartition) {
-return position.getCommittedOffset() == PositionState.NO_OFFSET && switch (position.mergeVersions().getKind()) {
-case COMMIT -> false;
-case SEED -> isNewPartition && position.getTranslationState() == TranslationState.LOCAL;
-case RETIRED -> isNewPartition || reason == Reason.SUBSCRIBED || !position.hasCheckpoints();
-}; }
+    /** Only a subscription replaces an offset that expired or was deleted. A recreated topic needs a new seed. */
+    private static boolean needsSeed(PositionState position, Reason reason, boolean isNewPartition) {
+        return position.getCommittedOffset() == PositionState.NO_OFFSET
+                && switch (position.mergeVersions().getKind()) {
+                    case COMMIT -> false;
+                    case SEED -> isNewPartition && position.getTranslationState() == TranslationState.LOCAL;
+                    case RETIRED -> isNewPartition || reason == Reason.SUBSCRIBED || !position.hasCheckpoints();
+                };
+    }
 
     private void seedPartition(GroupState group, TopicPartition partition, Reason reason) {
         PositionState position = state.findOrCreatePosition(group.name, partition);

@@ -357,8 +357,10 @@ public final class PositionState {
         earlierPendingCheckpoint = pendingCheckpoint;
     }
 
-/** Records that a known checkpoint translates to the committed offset. */
-public void confirmCheckpoints() { checkpointsOutdated = false; }
+    /** Records that a known checkpoint translates to the committed offset. */
+    public void confirmCheckpoints() {
+        checkpointsOutdated = false;
+    }
 
     public void writeTo(StoredPositionBlock.Position.Builder stored) {
         history.writeTo(stored.setCommittedOffset(committedOffset)
@@ -368,7 +370,8 @@ public void confirmCheckpoints() { checkpointsOutdated = false; }
                 .setDisplaced(displaced)
                 .setRewindCheckpointLost(rewindCheckpointLost)
                 .setRetirementTimeMs(retirementTimeMs)
-                .setRemovalPending(removalPending).setCheckpointsOutdated(checkpointsOutdated));
+                .setRemovalPending(removalPending)
+                .setCheckpointsOutdated(checkpointsOutdated));
     }
 
     /** Restores the scalars in {@code stored}, and the values that it names by table index. */
@@ -388,7 +391,7 @@ public void confirmCheckpoints() { checkpointsOutdated = false; }
         rewindCheckpointLost = stored.getRewindCheckpointLost();
         retirementTimeMs = stored.getRetirementTimeMs();
         removalPending = stored.getRemovalPending();
-checkpointsOutdated = stored.getCheckpointsOutdated();
+        checkpointsOutdated = stored.getCheckpointsOutdated();
         checkpoints.forEach(this::putCheckpoint);
         unconvertedCommit = commit;
         unclamped = storedUnclamped;
