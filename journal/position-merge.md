@@ -44,7 +44,7 @@ random histories. The model is not in the repository; `PositionSimulationTest` c
 | Overlap "while connected" | Tracking each link per position | One interval adds at most a quarter of the timeout, so an outage cannot fill it. |
 | A deleted copy | Never retiring a removed offset would restore deleted groups. | The local topic ID is stored, and compared after the removal. |
 | Cleaned tombstones | The age of the stored state, which assumed the default `delete.retention.ms` | An offset gap in unread records starts a read of the whole partition. |
-| New topics of a classic pattern | Seeding every new topic for every group costs groups x partitions. | Only new origins of a topic that is read, and broker-side patterns. |
+| New topics of a classic pattern | Seeding every new topic for every group costs groups x partitions. | New origins of a topic that is read, broker-side patterns, and names with the prefix of a subscribed one. Without the last, a stock consumer in `chaos` skipped 218 records. |
 
 Exporting the first repetition of a translation replaced the adoption of a dark site's offset.
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.HashMap;
@@ -39,6 +40,26 @@ class SeedingTest extends PositionScenario {
         east.catalog.set(catalog);
         mesh.advanceSeconds(3);
         assertThat(east.fetchPosition(GROUP, "east")).isZero();
+    }
+
+    @Test
+    void seedsOnlyThoseNewTopicsWhoseNamesResembleASubscribedOne() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(east, 200);
+        east.stopSite();
+        TopicCatalog catalog = north.catalog.get();
+        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
+        for (String name : List.of("orders-eu", "audit")) {
+            OriginTopic origin = new OriginTopic("harbor", name, new Uuid(3, 3), 1, Map.of());
+            copies.put("harbor." + name, new RemoteTopic(origin, "harbor." + name, origin.topicId(), 1, 1 << 20, true));
+        }
+        north.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
+        mesh.advanceSeconds(3);
+        assertThat(north.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.orders-eu", 0)))
+                .extracting(GroupRecord.OffsetCommit::offset)
+                .isEqualTo(north.getShift("harbor"));
+        assertThat(north.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.audit", 0)))
+                .isNull();
     }
 
     @Test

@@ -11,6 +11,8 @@ import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,7 +21,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
@@ -31,6 +37,8 @@ final class Seeder {
      */
     private static final int MIN_SEED_LIMIT = 8;
 
+    private static final int MIN_PREFIX_LENGTH = 3;
+    private static final Pattern TRAILING_DIGITS = Pattern.compile("[0-9]+$");
     private static final int MAX_SEEDS_PER_SHARD = 20_000;
 
     /** A group that needs no more seeds than this gets them even if other groups have exhausted the limit. */
@@ -100,6 +108,12 @@ final class Seeder {
                 }
             }
         }
+        if (patterns.isEmpty()) {
+            findSimilarNewTopics(
+                            Stream.concat(topics.keySet().stream(), group.getTopicsToSeed().stream()),
+                            previousPartitionCounts)
+                    .forEach(name -> topics.put(name, Reason.INFERRED));
+        }
         commitCounts.forEach((name, commitCount) -> {
             MirrorScope.Topic topic = scope.topics().get(name);
             int previousCount = previousPartitionCounts.getOrDefault(name, 0);
@@ -125,6 +139,44 @@ final class Seeder {
                     .forEach(name -> topics.putIfAbsent(name, Reason.INFERRED));
         }
         return topics;
+    }
+
+    /**
+     * Returns the new topics that a classic consumer's pattern probably matches: their origin names start with that of a
+     * subscribed topic without its trailing digits, or with the common prefix of all.
+     */
+    private List<String> findSimilarNewTopics(
+            Stream<String> subscribedTopics, Map<String, Integer> previousPartitionCounts) {
+        if (!previousPartitionCounts.containsValue(0)) {
+            return List.of();
+        }
+        Map<String, MirrorScope.Topic> topics = state.getScope().topics();
+        TreeSet<String> prefixes = subscribedTopics
+                .map(topics::get)
+                .filter(Objects::nonNull)
+                .map(topic -> TRAILING_DIGITS.matcher(topic.originName()).replaceFirst(""))
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (prefixes.size() > 1) {
+            prefixes.add(prefixes.first()
+                    .substring(
+                            0,
+                            Arrays.mismatch(
+                                    prefixes.first().toCharArray(),
+                                    prefixes.last().toCharArray())));
+        }
+        List<String> similarTopics = new ArrayList<>();
+        previousPartitionCounts.forEach((name, previousCount) -> {
+            MirrorScope.Topic topic = topics.get(name);
+            if (previousCount == 0
+                    && topic != null
+                    && IntStream.rangeClosed(
+                                    MIN_PREFIX_LENGTH, topic.originName().length())
+                            .anyMatch(length ->
+                                    prefixes.contains(topic.originName().substring(0, length)))) {
+                similarTopics.add(name);
+            }
+        });
+        return similarTopics;
     }
 
     private List<String> findMatchingTopics(String expression) {
