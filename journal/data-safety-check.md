@@ -40,8 +40,9 @@ refused it for copies. The clients were Kafka's Java clients, kcat and MirrorMak
 | 500 groups and `max.connections.per.ip=100`, one worker | Exact positions after 0.5 to 1.1 s. A worker held 47 or 48 connections. Two workers on the clients' address left the clients none. |
 | A policy against small segments, tiering or unlimited retention | The first two are omitted, and the third is named |
 | `check` against another site's cluster, or with too few replicas | Exit code 1 |
+| On e302116 with three brokers: all 32 offset-sync partitions have no leader, and the only worker is killed twice | 6,000 of 6,000 during the outage; an exact translation after it |
 
-An unavailable offset-sync partition needs several brokers and was not replayed. Neither was Kafka 3.7.
+Kafka 3.7 as a target was not replayed.
 
 ## Decisions
 
