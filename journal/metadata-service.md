@@ -39,3 +39,11 @@ In the first run's freeze, applications' transactions stayed open for 25 s. In t
 - A fixed 300 ms replaces the preferred broker again and again if latencies vary, and each replacement closes a connection with lookups in flight. It now doubles.
 - A site's return was expected to wait for the workers' group. In the third run the translators were first asked 4.7 s after the assignment, and needed
   3.6 s more for metadata, log starts and the validation of maps. None was seen to wait for the sync topic. Resuming the previous assignment was not built.
+- The age at a site's return followed the end of copying within 1.4 s in five runs, which suggested that clamped positions were not stored. A trace of single positions
+  on the loaded machine showed otherwise: their writes were planned 7-14 s after the assignment, but their first transaction never completed, and its successor did 25 s later.
+- The ranges added up to 48, but 49 and 50 were measured. Grouping the sockets by selector showed an Admin with two: an unused one does not wake to close its bootstrap connection.
+
+## Separate machines
+
+be4afae with 12 brokers, two runs. Positions without a replica on the failed broker reached 7.0 and 3.7 s after a kill, and 10.4 and 3.4 s after a freeze; a0effeb had 10.4 and 11.7 s
+in one run. In the better run, the broker had no replica of `__consumer_offsets`. The cause of the 10.4 s was not traced. By its timers, the switch from offset syncs to headers adds about 0.7 s.

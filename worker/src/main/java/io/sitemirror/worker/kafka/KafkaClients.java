@@ -78,6 +78,8 @@ public final class KafkaClients {
     public Admin createAdmin(String name) {
         Map<String, Object> properties = createStockProperties(name);
         properties.putIfAbsent(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
+        // An unused Admin closes its idle connections only when a metadata refresh wakes its thread.
+        properties.putIfAbsent(CommonClientConfigs.METADATA_MAX_AGE_CONFIG, IDLE_MARGIN_MS);
         return Admin.create(properties);
     }
 
