@@ -8,6 +8,7 @@ The verdict now has final states besides `ready`, and two counts that are null u
 | Question | Chosen | Rejected, by reasoning and without measurements |
 |---|---|---|
 | Where the verdict is computed | In the command, from position counts that a0effeb's workers also send | In the worker: a site that is being upgraded would give both verdicts |
-| Repeats of a seed | Unknown | Log end minus log start needs a lookup per partition. It would let an empty partition pass, which now gives exit 1. |
+| Repeats of a seed | 0 if no site has a record after it, otherwise unknown | Always unknown (4e32f3a): a librdkafka group with an empty partition never got exit 0. |
+| A conflict that the command resolves | Exit 1 | Exit 0 (4e32f3a): the positions are exact afterwards only because the other site's were discarded. |
 | Subscription of a stopped group | The last one that the position owner saw | Inferring it from commits would refuse every `assign()` consumer of one origin. The cost: after a takeover, only the reminder may remain. |
-| Recognizing Kafka Streams | A changelog or repartition topic whose name starts with the group ID | The assignor's name is gone once the group is empty. The cost: group `a` is refused if application `a-b` has state. |
+| Recognizing Kafka Streams | A changelog or repartition topic whose name starts with the group ID, and Streams' commit metadata | The assignor's name is gone once the group is empty. Names of mirrored topics alone (4e32f3a) refused group `a` beside application `a-b`, and missed excluded changelogs. |

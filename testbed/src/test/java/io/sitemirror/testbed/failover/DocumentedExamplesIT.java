@@ -9,6 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sitemirror.testbed.testing.UsesTestbed;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.InputStream;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +42,32 @@ class DocumentedExamplesIT extends NorthTopicFixture {
         assumeTrue(new ProcessBuilder("sh", "-c", "command -v kcat").start().waitFor() == 0, "kcat is not installed");
 
         assertFailsOver(List.of("sh", "-c", "exec " + readExample("kcat ")));
+    }
+
+    /** The group also subscribes to an empty partition, which it never commits. */
+    @Test
+    void runbookCommandsMoveAGroupAndFailBack() throws Exception {
+        topic.getAdmin(NORTH).createPartitions(Map.of(topic.name, NewPartitions.increaseTo(2))).all().get();
+        try (Consumer<String, String> consumer = group.joinAt(NORTH)) {
+            ConsumerGroup.expectValues(consumer, 0, 30);
+            consumer.commitSync(Map.of(topic.getPartition(NORTH), new OffsetAndMetadata(30)));
+        }
+        runDocumentedCommand("status --site east");
+        runDocumentedCommand("failover --to east --group billing --dry-run");
+        runDocumentedCommand("failover --to east --group billing");
+        assertThat(runDocumentedCommand("positions --site east --group billing").findValuesAsText("state")).containsExactly("EXACT", "SEEDED");
+        try (InputStream body = testbed.getWorkerHttpUri(EAST, 0).resolve("/ready?group=" + group.id()).toURL().openStream()) {
+            assertThat(body).hasContent("ready\n");
+        }
+        group.consumeAt(EAST, 30, 60);
+
+        runDocumentedCommand("failover --to north --group billing");
+        group.consumeAt(NORTH, 60, 100);
+    }
+
+    private JsonNode runDocumentedCommand(String arguments) throws Exception {
+        assertThat(Path.of("../docs/failover.md")).content().contains("bin/sitemirror " + arguments + " --config F");
+        return JavaPrograms.runCommand(testbed, arguments.replace("billing", group.id()).split(" ", -1));
     }
 
     /** Returns the code block that starts with {@code prefix}, with this test's topic and group. */

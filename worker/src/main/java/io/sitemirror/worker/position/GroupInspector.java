@@ -11,6 +11,8 @@ import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.query.StreamsDetector;
+import java.util.Optional;
 import io.sitemirror.worker.proto.GroupSummary;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,17 +31,16 @@ final class GroupInspector {
     private final MirrorScope scope;
     private final OffsetTranslator offsets;
     private final long nowNanos;
-    private final NavigableSet<String> streamsTopics;
+    private final StreamsDetector streamsDetector;
+private final LogInspector logs;
 
-    GroupInspector(PositionShard shard, OffsetTranslator offsets, long nowNanos) {
+    GroupInspector(PositionShard shard, OffsetTranslator offsets, StreamsDetector streamsDetector, long nowNanos) {
         this.shard = shard;
         this.offsets = offsets;
         this.nowNanos = nowNanos;
         scope = shard.state.getScope();
-        streamsTopics = scope.topics().values().stream()
-                .map(MirrorScope.Topic::originName)
-                .filter(name -> name.endsWith("-changelog") || name.endsWith("-repartition"))
-                .collect(Collectors.toCollection(TreeSet::new));
+        this.streamsDetector = streamsDetector;
+logs = new LogInspector(scope, offsets);
     }
 
     /** Describes {@code group} to the site {@code target}, which may move it there. */
@@ -80,7 +81,11 @@ final class GroupInspector {
                 summary.addUnverifiedTopics(targetName);
             }
         }
-        return summary.build();
+        Set<String> subscription = group.getTopicsToSeed();
+        return summary.setPartlyMirrored(!topics.isEmpty() && group.positions.values().stream()
+                .filter(PositionState::hasOwnCommit).map(position -> position.partition)
+                .anyMatch(partition -> scope.findExportedOrigin(partition, target) == null
+                        && (subscription.isEmpty() || subscription.contains(partition.topic())))).build();
     }
 
     /** Describes {@code group} to a command at this site. */
@@ -112,6 +117,8 @@ final class GroupInspector {
             if (described.getState().equals(TranslationState.RAISED.name())) {
                 raisedPositions.add(described);
             }
+if (described.getCommittedOffset() >= 0 && scope.includesPartition(position.partition)
+ && resolveLookup(logs.hasGapAfter(position.partition, described.getCommittedOffset()), summary)) { summary.setGapAhead(true); }
             if (listPositions) {
                 summary.addPositions(described);
             }
@@ -139,11 +146,11 @@ final class GroupInspector {
         boolean unexported = group.positions.values().stream()
                 .anyMatch(position ->
                         position.getUnconvertedCommit() != null && scope.includesPartition(position.partition));
-        return GroupSummary.newBuilder()
+        return describeSeeds(group)
                 .setSite(scope.site())
                 .setGroup(group.name)
                 .setShareGroup(group.isShareGroup())
-                .setStatefulStreams(hasStreamsTopic(group))
+                .setStatefulStreams(streamsDetector.isStatefulApplication(group.name, group.positions.values().stream().flatMap(position -> position.getCheckpoints().stream()).map(Checkpoint::metadata)))
                 .setActive(group.positions.values().stream().anyMatch(shard.activity::isActive))
                 .setUnchangedMs(unexported ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - group.exportNanos));
     }
@@ -169,11 +176,21 @@ final class GroupInspector {
                 .build();
     }
 
-    private boolean hasStreamsTopic(GroupState group) {
-        String prefix = group.name + "-";
-        String topic = streamsTopics.ceiling(prefix);
-        return topic != null && topic.startsWith(prefix);
-    }
+    private GroupSummary.Builder describeSeeds(GroupState group) {
+GroupSummary.Builder summary = GroupSummary.newBuilder().setSeedsExact(true);
+for (PositionState position : group.positions.values()) {
+Checkpoint checkpoint = position.findCheckpoint(position.getSource());
+if (checkpoint != null && checkpoint.version().kind() == CheckpointVersion.Kind.SEED && scope.includesPartition(position.partition)
+ && resolveLookup(logs.hasRecordsFrom(position.partition, checkpoint.position()), summary)) { summary.setSeedsExact(false); }
+}
+return summary;
+}
+
+/** Returns false for a pending {@code result}, and records that in {@code summary}. */
+private static boolean resolveLookup(Optional<Boolean> result, GroupSummary.Builder summary) {
+if (result.isEmpty()) { summary.setLookupPending(true); }
+return result.orElse(false);
+}
 
     /** Returns 0 if the count of any position is unknown. */
     private long countDeletedRecords(List<GroupSummary.Position> raisedPositions) {

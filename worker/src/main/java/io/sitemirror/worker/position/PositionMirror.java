@@ -102,7 +102,7 @@ final class PositionMirror {
                 MirrorScope.of(site, config.get(), catalog.get()),
                 this::requestTick,
                 this::countTranslation);
-        server = new PositionsServer(site, this, context, transport, config);
+        server = new PositionsServer(site, this, context, transport, config, catalog);
         context.offsets()
                 .setChangeListener((partition, invalidated) ->
                         (invalidated ? invalidatedPartitions : changedPartitions).add(partition));

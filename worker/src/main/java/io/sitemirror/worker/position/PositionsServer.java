@@ -14,6 +14,8 @@ import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.position.query.StreamsDetector;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -35,18 +37,20 @@ final class PositionsServer implements Requests.Handler {
     private final ShardContext context;
     private final Transport transport;
     private final ObservableValue<MirrorConfig> config;
+private final ObservableValue<TopicCatalog> catalog;
 
     PositionsServer(
             String site,
             PositionMirror mirror,
             ShardContext context,
             Transport transport,
-            ObservableValue<MirrorConfig> config) {
+            ObservableValue<MirrorConfig> config, ObservableValue<TopicCatalog> catalog) {
         this.site = site;
         this.mirror = mirror;
         this.context = context;
         this.transport = transport;
         this.config = config;
+this.catalog = catalog;
     }
 
     @Override
@@ -72,10 +76,11 @@ final class PositionsServer implements Requests.Handler {
         PositionsResponse.Builder response = PositionsResponse.newBuilder();
         Set<String> groupsToResolve = Set.copyOf(request.getResolveGroupsList());
         Set<String> sites = config.get().sites().keySet();
+StreamsDetector streamsDetector = new StreamsDetector(catalog.get());
         for (PositionShard shard : mirror.getRunningShards()) {
             response.addShards(shard.id.index());
             GroupInspector inspector = new GroupInspector(
-                    shard, context.offsets(), context.scheduler().getNanoTime());
+                    shard, context.offsets(), streamsDetector, context.scheduler().getNanoTime());
             for (GroupState group : shard.state.groups.values()) {
                 if (!group.included
                         || !selector.test(group.name)

@@ -9,6 +9,11 @@ import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.position.query.StreamsDetector;
+import io.sitemirror.worker.position.query.FailoverRun;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import java.util.Optional;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -169,15 +174,38 @@ class FailoverScenarioTest {
     }
 
     @Test
-    void refusesAStreamsApplicationWithAChangelog() {
-        TopicCatalog catalog = north.catalog.get();
-        Map<String, OriginTopic> topics = new HashMap<>(catalog.exportedTopics());
-        String changelog = GROUP + "-counts-changelog";
-        topics.put(changelog, new OriginTopic("north", changelog, new Uuid(2, 2), 1, Map.of()));
-        north.catalog.set(new TopicCatalog(true, topics, catalog.remoteTopics(), Map.of()));
+    void refusesAStreamsApplicationWithAnExcludedChangelog() {
+TopicCatalog catalog = north.catalog.get();
+north.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), catalog.remoteTopics(), Map.of(GROUP + "-eu-counts-changelog", "excluded")));
+assertThat(stopAndAssessGroup().state()).isEqualTo(State.READY);
 
-        assertThat(stopAndAssessGroup().state()).isEqualTo(State.STATEFUL_STREAMS);
-    }
+north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+north.coordinator.commitOffset(GROUP, north.getPartition("north"), new OffsetAndMetadata(120, Optional.of(0), "AgAAAYvP5WgA"));
+assertThat(stopAndAssessGroup().state()).isEqualTo(State.STATEFUL_STREAMS);
+}
+
+@Test
+void refusesAGroupThatReadsAnUnmirroredTopic() {
+north.coordinator.setSubscribedTopics(GROUP, List.of("orders", "east.orders", "harbor.orders", "salaries"));
+north.coordinator.commitOffset(GROUP, new TopicPartition("salaries", 0), new OffsetAndMetadata(5));
+
+FailoverReport.Group group = stopAndAssessGroup();
+assertThat(group.state()).isEqualTo(State.PARTLY_MIRRORED);
+assertThat(group.skippedRecordCount()).isNull();
+}
+
+@Test
+void resolvingAConflictIsNoSuccess() {
+FailoverRun run = new FailoverRun(GROUP, "east", null);
+GroupSummary.Builder summary = GroupSummary.newBuilder().setSite("east").setGroup(GROUP).putPositionCounts("LOCAL", 1);
+PositionsResponse.Builder response = PositionsResponse.newBuilder().addAllSites(SITES).addAllCompleteSites(SITES);
+run.applyResponse(response.addGroups(summary.addConflictSites("north")).build(), 0, 0);
+assertThat(run.createRequest().getResolveGroupsList()).containsExactly(GROUP);
+
+FailoverReport report = run.applyResponse(response.setGroups(0, summary.clearConflictSites()).build(), 0, 5_000);
+assertThat(report.groups().get(0).state()).isEqualTo(State.CONFLICT_RESOLVED);
+assertThat(report.groups().get(0).repeatedRecordCount()).isNull();
+}
 
     @Test
     void refusesADivergedPosition() {
@@ -190,7 +218,7 @@ class FailoverScenarioTest {
                         .putPositionCounts("DIVERGED", 1))
                 .build();
 
-        FailoverReport report = new FailoverAssessment(response, "east", null, 0, Long.MAX_VALUE, SITES).createReport();
+        FailoverReport report = new FailoverAssessment(response, "east", null, 0, Long.MAX_VALUE, SITES, Set.of()).createReport();
         assertThat(report.isReady()).isFalse();
         assertThat(report.groups().get(0).skippedRecordCount()).isNull();
     }
@@ -213,7 +241,7 @@ class FailoverScenarioTest {
         mesh.sites.stream().filter(site -> mesh.isConnected(site, east)).forEach(site -> {
             response.addCompleteSites(site.name);
             site.workers.forEach(worker -> worker.mirror.getRunningShards().forEach(shard -> {
-                GroupInspector inspector = new GroupInspector(shard, worker.translator, worker.process.getNanoTime());
+                GroupInspector inspector = new GroupInspector(shard, worker.translator, new StreamsDetector(site.catalog.get()), worker.process.getNanoTime());
                 shard.state
                         .groups
                         .values()
@@ -223,7 +251,7 @@ class FailoverScenarioTest {
                                         : inspector.describeSource(group, "east", SITES)));
             }));
         });
-        return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE, answeredSites)
+        return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE, answeredSites, Set.of())
                 .createReport()
                 .groups()
                 .get(0);

@@ -8,7 +8,7 @@ import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
-import io.sitemirror.worker.position.query.FailoverAssessment;
+import io.sitemirror.worker.position.query.FailoverRun;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.GroupSummary;
@@ -35,40 +35,16 @@ record SimulatedCommands(CopyingMesh mesh) {
     /** Returns whether the command exits with 0. */
     boolean runFailover(CopyingSite target, String group, Duration timeout) {
         long startMs = mesh.simulation.getCurrentTimeMillis();
-        List<String> resolve = List.of();
-        Set<String> answered = new HashSet<>();
-        while (mesh.simulation.getCurrentTimeMillis() - startMs < timeout.toMillis()) {
-            long queryMs = mesh.simulation.getCurrentTimeMillis();
-            PositionsResponse response = sendRequest(
-                    target,
-                    PositionsRequest.newBuilder()
-                            .setGroupPattern(group)
-                            .addAllResolveGroups(resolve)
-                            .build());
-            if (response.getCompleteSitesList().contains(target.name)) {
-                answered.addAll(response.getCompleteSitesList());
-                FailoverReport report = new FailoverAssessment(
-                                response,
-                                target.name,
-                                null,
-                                mesh.simulation.getCurrentTimeMillis() - queryMs,
-                                queryMs - startMs,
-                                answered)
-                        .createReport();
-                mesh.traceEvent("{}: failover reports {}", target, report);
-                if (!report.hasPendingGroups()) {
-                    return !report.groups().isEmpty()
-                            && report.groups().stream()
-                                    .allMatch(g -> g.state() == FailoverReport.State.READY
-                                            && g.missedTopics().isEmpty());
-                }
-                resolve = report.groups().stream()
-                        .filter(g -> g.state() == FailoverReport.State.CONFLICT
-                                && (g.activeSites().isEmpty() || g.activeSites().contains(target.name)))
-                        .map(g -> g.group())
-                        .toList();
-            }
-            mesh.simulation.advanceTime(Duration.ofMillis(500));
+        FailoverRun run = new FailoverRun(group, target.name, null);
+while (mesh.simulation.getCurrentTimeMillis() - startMs < timeout.toMillis()) {
+long queryMs = mesh.simulation.getCurrentTimeMillis();
+PositionsResponse response = sendRequest(target, run.createRequest());
+if (response.getCompleteSitesList().contains(target.name)) {
+FailoverReport report = run.applyResponse(response, mesh.simulation.getCurrentTimeMillis() - queryMs, queryMs - startMs);
+mesh.traceEvent("{}: failover reports {}", target, report);
+if (!report.hasPendingGroups()) { return report.isReady(); }
+}
+mesh.simulation.advanceTime(Duration.ofMillis(500));
         }
         return false;
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param queryMs how long the response took, which bounds the time between any two summaries
  * @param elapsedMs the time from the start of the command to the start of the query
  * @param answeredSites the sites that answered an earlier query of the command
+ * @param resolvedGroups the groups whose conflicts the command has resolved
  */
 public record FailoverAssessment(
         PositionsResponse response,
@@ -26,7 +27,7 @@ public record FailoverAssessment(
         @Nullable String source,
         long queryMs,
         long elapsedMs,
-        Set<String> answeredSites) {
+        Set<String> answeredSites, Set<String> resolvedGroups) {
     /** A source whose checkpoints are younger than this may only be replacing a worker. */
     private static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
 
@@ -99,7 +100,8 @@ public record FailoverAssessment(
             return FailoverReport.State.COPY_BEHIND;
         }
         if (countPositions(local, TranslationState.PENDING) + countPositions(local, TranslationState.REJECTED) > 0
-                || sources.stream().anyMatch(site -> !isReachable(site) && !isDark(site, local))
+|| local.getLookupPending() || remotes.stream().anyMatch(GroupSummary::getLookupPending)
+|| sources.stream().anyMatch(site -> !isReachable(site) && !isDark(site, local))
                 || !remotes.stream().allMatch(remote -> isTranslated(remote, local))) {
             return FailoverReport.State.CHECKPOINT_PENDING;
         }
@@ -112,13 +114,15 @@ public record FailoverAssessment(
         if (hasPositions(local, TranslationState.RAISED) || missesTopics(remotes)) {
             return FailoverReport.State.WOULD_SKIP;
         }
-        if (!reachable) {
+if (local.getPartlyMirrored() || remotes.stream().anyMatch(GroupSummary::getPartlyMirrored)) { return FailoverReport.State.PARTLY_MIRRORED; }
+if (resolvedGroups.contains(local.getGroup())) { return FailoverReport.State.CONFLICT_RESOLVED; }
+if (!reachable) {
             return FailoverReport.State.SOURCE_UNREACHABLE;
         }
-        if (hasPositions(local, TranslationState.DIVERGED)) {
+        if (hasPositions(local, TranslationState.DIVERGED) || local.getGapAhead()) {
             return FailoverReport.State.DIVERGED;
         }
-        return hasPositions(local, TranslationState.SEEDED) ? FailoverReport.State.SEEDED : FailoverReport.State.READY;
+        return hasInexactSeeds(local, remotes) ? FailoverReport.State.SEEDED : FailoverReport.State.READY;
     }
 
     private static @Nullable Long countMissingRecords(GroupSummary local) {
@@ -132,7 +136,7 @@ public record FailoverAssessment(
             FailoverReport.State state, GroupSummary local, List<GroupSummary> remotes) {
         boolean unknown = state == FailoverReport.State.SHARE_GROUP
                 || state == FailoverReport.State.CONFLICT
-                || state == FailoverReport.State.STATEFUL_STREAMS
+                || state == FailoverReport.State.STATEFUL_STREAMS || state == FailoverReport.State.CONFLICT_RESOLVED || state == FailoverReport.State.PARTLY_MIRRORED || local.getGapAhead() || local.getLookupPending()
                 || missesTopics(remotes)
                 || local.getPositionCountsCount() == 0
                 || local.getWithheldPositionCount() > 0
@@ -152,9 +156,13 @@ public record FailoverAssessment(
                         || state == FailoverReport.State.COPY_BEHIND
                         || state == FailoverReport.State.WOULD_SKIP)
                 && local.getWithheldPositionCount() == 0
-                && !hasPositions(local, TranslationState.SEEDED, TranslationState.DIVERGED, TranslationState.REJECTED)
+                && !hasInexactSeeds(local, remotes) && !hasPositions(local, TranslationState.DIVERGED, TranslationState.REJECTED)
                 && remotes.stream().allMatch(remote -> isTranslated(remote, local));
     }
+
+private static boolean hasInexactSeeds(GroupSummary local, List<GroupSummary> remotes) {
+return hasPositions(local, TranslationState.SEEDED) && !(local.getSeedsExact() && remotes.stream().allMatch(GroupSummary::getSeedsExact));
+}
 
     private static boolean missesTopics(List<GroupSummary> remotes) {
         return remotes.stream().anyMatch(remote -> remote.getMissedTopicsCount() > 0);

@@ -27,9 +27,13 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
         STATEFUL_STREAMS,
         /** The target has deleted records that the group has not processed, or the subscription would miss a topic. */
         WOULD_SKIP,
+        /** The group has positions that are not mirrored to the target. */
+        PARTLY_MIRRORED,
+        /** The command chose one of a conflict's positions, so the move may skip or repeat records. */
+        CONFLICT_RESOLVED,
         /** The group can start at the target, and repeats what it processed after the last checkpoint. */
         SOURCE_UNREACHABLE,
-        /** The sites hold different histories of a partition, so the move may skip or repeat records. */
+        /** The sites hold different records of a partition, so the move may skip or repeat records. */
         DIVERGED,
         /** A partition without a commit starts at its seed, which may precede the group's start at the source. */
         SEEDED,

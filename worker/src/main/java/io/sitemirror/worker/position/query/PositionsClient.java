@@ -66,7 +66,7 @@ public final class PositionsClient {
      */
     public FailoverReport planFailover(NamePattern groups, @Nullable String source)
             throws IOException, InterruptedException {
-        return assessFailover(groups, source, List.of(), Long.MAX_VALUE, new HashSet<>());
+        return assessFailover(new FailoverRun(groups.toString(), site, source), Long.MAX_VALUE);
     }
 
     /**
@@ -80,49 +80,26 @@ public final class PositionsClient {
             NamePattern groups, @Nullable String source, Duration timeout, Consumer<FailoverReport> onProgress)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
-        List<String> groupsToResolve = List.of();
-        Set<String> answeredSites = new HashSet<>();
-        while (true) {
+        FailoverRun run = new FailoverRun(groups.toString(), site, source);
+while (true) {
             FailoverReport report =
-                    assessFailover(groups, source, groupsToResolve, getElapsedMs(startNanos), answeredSites);
+                    assessFailover(run, getElapsedMs(startNanos));
             if (!report.hasPendingGroups() || getElapsedMs(startNanos) >= timeout.toMillis()) {
                 return report;
             }
             onProgress.accept(report);
-            groupsToResolve = report.groups().stream()
-                    .filter(group -> group.state() == FailoverReport.State.CONFLICT
-                            && (group.activeSites().isEmpty()
-                                    || group.activeSites().contains(site)))
-                    .map(FailoverReport.Group::group)
-                    .toList();
             // Reports are computed on the thread that translates positions.
             Thread.sleep(MIN_POLL_INTERVAL_MS + report.groups().size() / 20);
         }
     }
 
-    /** Adds the sites that answer to {@code answeredSites}. */
-    private FailoverReport assessFailover(
-            NamePattern groups,
-            @Nullable String source,
-            List<String> groupsToResolve,
-            long elapsedMs,
-            Set<String> answeredSites)
-            throws IOException, InterruptedException {
-        long queryNanos = System.nanoTime();
-        PositionsResponse response = sendRequest(PositionsRequest.newBuilder()
-                .setGroupPattern(groups.toString())
-                .addAllResolveGroups(groupsToResolve)
-                .build());
-        if (source != null && (source.equals(site) || !response.getSitesList().contains(source))) {
-            throw new IllegalArgumentException("The source must be one of " + response.getSitesList() + " other than "
-                    + site + ", found '" + source + "'");
-        }
-        answeredSites.addAll(response.getCompleteSitesList());
-        return new FailoverAssessment(response, site, source, getElapsedMs(queryNanos), elapsedMs, answeredSites)
-                .createReport();
-    }
+    private FailoverReport assessFailover(FailoverRun run, long elapsedMs) throws IOException, InterruptedException {
+long queryNanos = System.nanoTime();
+PositionsResponse response = sendRequest(run.createRequest());
+return run.applyResponse(response, getElapsedMs(queryNanos), elapsedMs);
+}
 
-    private PositionsResponse sendRequest(PositionsRequest request) throws IOException, InterruptedException {
+private PositionsResponse sendRequest(PositionsRequest request) throws IOException, InterruptedException {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             PositionsResponse response =
                     PositionsResponse.parseFrom(MessageCompression.decompress(sendToAnyWorker(request.toByteArray())));

@@ -1,0 +1,46 @@
+package io.sitemirror.worker.position.query;
+
+import io.sitemirror.worker.proto.PositionsRequest;
+import io.sitemirror.worker.proto.PositionsResponse;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one {@code failover} command between its queries. It does no I/O. */
+public final class FailoverRun {
+    private final String groupPattern;
+    private final String target;
+    private final @Nullable String source;
+    private final Set<String> answeredSites = new HashSet<>();
+    private final Set<String> resolvedGroups = new HashSet<>();
+    private List<String> groupsToResolve = List.of();
+
+    /** Starts a move from {@code source}, or from all other sites if that is null. */
+    public FailoverRun(String groupPattern, String target, @Nullable String source) {
+        this.groupPattern = groupPattern;
+        this.target = target;
+        this.source = source;
+    }
+
+    /** Returns the next query, which resolves the conflicts of groups that have stopped or run at the target. */
+    public PositionsRequest createRequest() {
+        return PositionsRequest.newBuilder().setGroupPattern(groupPattern).addAllResolveGroups(groupsToResolve).build();
+    }
+
+    /** Assesses the response to the last request. The times are those of {@link FailoverAssessment}. */
+    public FailoverReport applyResponse(PositionsResponse response, long queryMs, long elapsedMs) {
+        if (source != null && (source.equals(target) || !response.getSitesList().contains(source))) {
+            throw new IllegalArgumentException("The source must be one of " + response.getSitesList() + " other than "
+                    + target + ", found '" + source + "'");
+        }
+        answeredSites.addAll(response.getCompleteSitesList());
+        resolvedGroups.addAll(groupsToResolve);
+        FailoverReport report = new FailoverAssessment(response, target, source, queryMs, elapsedMs, answeredSites, resolvedGroups).createReport();
+        groupsToResolve = report.groups().stream()
+                .filter(group -> group.state() == FailoverReport.State.CONFLICT
+                        && (group.activeSites().isEmpty() || group.activeSites().contains(target)))
+                .map(FailoverReport.Group::group).toList();
+        return report;
+    }
+}
