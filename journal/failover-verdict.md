@@ -12,3 +12,11 @@ The verdict now has final states besides `ready`, and two counts that are null u
 | A conflict that the command resolves | Exit 1 | Exit 0 (4e32f3a): the positions are exact afterwards only because the other site's were discarded. |
 | Subscription of a stopped group | The last one that the position owner saw | Inferring it from commits would refuse every `assign()` consumer of one origin. The cost: after a takeover, only the reminder may remain. |
 | Recognizing Kafka Streams | A changelog or repartition topic whose name starts with the group ID, and Streams' commit metadata | The assignor's name is gone once the group is empty. Names of mirrored topics alone (4e32f3a) refused group `a` beside application `a-b`, and missed excluded changelogs. |
+
+Two wrong guesses:
+
+- Only the sites with current checkpoints were required to answer. The simulation moved a group to a site during that site's
+  cut, and got exit 0 with repeats. Now every site must answer unless `--from` excludes it.
+- An origin's end was found by translating an offset beyond it. That result is valid for only 2 s after a lookup, so on real
+  brokers `/ready?group=` answered 503 just after exit 0. Repeating the query passed the test, but a query that waits 4 s for a
+  dark site would never have seen a result. `findLogEnd` now accepts any lookup made after the group's last commit.

@@ -8,19 +8,19 @@ import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.sitemirror.testbed.testing.UsesTestbed;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.InputStream;
-import java.util.Map;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import io.sitemirror.testbed.testing.UsesTestbed;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,7 +47,10 @@ class DocumentedExamplesIT extends NorthTopicFixture {
     /** The group also subscribes to an empty partition, which it never commits. */
     @Test
     void runbookCommandsMoveAGroupAndFailBack() throws Exception {
-        topic.getAdmin(NORTH).createPartitions(Map.of(topic.name, NewPartitions.increaseTo(2))).all().get();
+        topic.getAdmin(NORTH)
+                .createPartitions(Map.of(topic.name, NewPartitions.increaseTo(2)))
+                .all()
+                .get();
         try (Consumer<String, String> consumer = group.joinAt(NORTH)) {
             ConsumerGroup.expectValues(consumer, 0, 30);
             consumer.commitSync(Map.of(topic.getPartition(NORTH), new OffsetAndMetadata(30)));
@@ -55,8 +58,12 @@ class DocumentedExamplesIT extends NorthTopicFixture {
         runDocumentedCommand("status --site east");
         runDocumentedCommand("failover --to east --group billing --dry-run");
         runDocumentedCommand("failover --to east --group billing");
-        assertThat(runDocumentedCommand("positions --site east --group billing").findValuesAsText("state")).containsExactly("EXACT", "SEEDED");
-        try (InputStream body = testbed.getWorkerHttpUri(EAST, 0).resolve("/ready?group=" + group.id()).toURL().openStream()) {
+        assertThat(runDocumentedCommand("positions --site east --group billing").findValuesAsText("state"))
+                .containsExactly("EXACT", "SEEDED");
+        try (InputStream body = testbed.getWorkerHttpUri(EAST, 0)
+                .resolve("/ready?group=" + group.id())
+                .toURL()
+                .openStream()) {
             assertThat(body).hasContent("ready\n");
         }
         group.consumeAt(EAST, 30, 60);
@@ -67,7 +74,8 @@ class DocumentedExamplesIT extends NorthTopicFixture {
 
     private JsonNode runDocumentedCommand(String arguments) throws Exception {
         assertThat(Path.of("../docs/failover.md")).content().contains("bin/sitemirror " + arguments + " --config F");
-        return JavaPrograms.runCommand(testbed, arguments.replace("billing", group.id()).split(" ", -1));
+        return JavaPrograms.runCommand(
+                testbed, arguments.replace("billing", group.id()).split(" ", -1));
     }
 
     /** Returns the code block that starts with {@code prefix}, with this test's topic and group. */

@@ -121,8 +121,8 @@ class GroupMovesIT extends NorthTopicFixture {
             group.awaitPosition(HARBOR, nextValue.get(), 2_999);
             group.awaitPosition(EAST, nextValue.get(), 2_999);
             group.awaitPosition(NORTH, nextValue.get() + 1_499, 2_999);
-JsonNode report = runCommand(testbed, 1, "failover", "--to", HARBOR, "--group", group.id());
-assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("conflict_resolved");
+            JsonNode report = runCommand(testbed, 1, "failover", "--to", HARBOR, "--group", group.id());
+            assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("conflict_resolved");
             group.consumeAt(HARBOR, nextValue.get(), 1_400);
             group.awaitPosition(NORTH, 1_400, 2_999);
         }
@@ -169,8 +169,8 @@ assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("conflic
         newGroup.consumeAt(NORTH, 100, 130);
 
         newGroup.awaitPosition(HARBOR, 130, 199);
-JsonNode report = runCommand(testbed, 1, "failover", "--to", NORTH, "--group", group.id());
-assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("diverged");
+        JsonNode report = runCommand(testbed, 1, "failover", "--to", NORTH, "--group", group.id());
+        assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("diverged");
         newGroup.consumeAt(HARBOR, 130, 200);
         group.awaitPosition(NORTH, 100, 199);
         group.consumeAt(HARBOR, 30, 200);

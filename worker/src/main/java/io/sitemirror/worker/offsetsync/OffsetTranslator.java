@@ -52,5 +52,11 @@ public interface OffsetTranslator {
      */
     boolean isTopicCurrent(TopicPartition partition, long nanoTime);
 
+    /** Returns the local log start, or -1 during its lookup. The change listener need not be called. */
+    long findLogStart(TopicPartition partition);
+
+    /** Like {@link #findLogStart}, for the log end at {@code nanoTime} or later. */
+    long findLogEnd(TopicPartition partition, long nanoTime);
+
     void setChangeListener(ChangeListener listener);
 }

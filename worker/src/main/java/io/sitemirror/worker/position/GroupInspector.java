@@ -8,21 +8,19 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
-import io.sitemirror.worker.position.query.StreamsDetector;
-import java.util.Optional;
 import io.sitemirror.worker.proto.GroupSummary;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /** Describes the groups of one running shard for the {@code positions} and {@code failover} commands. */
@@ -32,7 +30,7 @@ final class GroupInspector {
     private final OffsetTranslator offsets;
     private final long nowNanos;
     private final StreamsDetector streamsDetector;
-private final LogInspector logs;
+    private final LogInspector logs;
 
     GroupInspector(PositionShard shard, OffsetTranslator offsets, StreamsDetector streamsDetector, long nowNanos) {
         this.shard = shard;
@@ -40,53 +38,15 @@ private final LogInspector logs;
         this.nowNanos = nowNanos;
         scope = shard.state.getScope();
         this.streamsDetector = streamsDetector;
-logs = new LogInspector(scope, offsets);
+        logs = new LogInspector(scope, offsets);
     }
 
     /** Describes {@code group} to the site {@code target}, which may move it there. */
-    GroupSummary describeSource(GroupState group, String target, Set<String> sites) {
+    GroupSummary describeSource(GroupState group, String target) {
         GroupSummary.Builder summary = describeActivity(group);
-        Set<String> topics = new TreeSet<>(group.getSubscribedTopics());
-        if (topics.isEmpty()) {
-            group.positions.values().stream()
-                    .filter(position -> position.getSource().equals(scope.site()))
-                    .forEach(position -> topics.add(position.partition.topic()));
-        }
-        for (String topic : topics) {
-            OriginPartition origin = scope.findExportedOrigin(new TopicPartition(topic, 0), target);
-            if (origin == null) {
-                continue;
-            }
-            String targetName = origin.toLocalPartition(target).topic();
-            if (topics.contains(targetName)) {
-                continue;
-            }
-            List<Pattern> patterns = getPatterns(group);
-            if (patterns.stream()
-                    .anyMatch(pattern -> pattern.matcher(targetName).matches())) {
-                continue;
-            }
-            // A classic consumer reveals only what its pattern matches here, which must be all copies of the topic.
-            List<String> localNames = sites.stream()
-                    .map(site -> new OriginPartition(site, origin.topic(), 0)
-                            .toLocalPartition(scope.site())
-                            .topic())
-                    .filter(scope.topics()::containsKey)
-                    .toList();
-            Set<String> lastSubscription = group.getTopicsToSeed();
-            boolean omitsCopy = lastSubscription.contains(topic) && !lastSubscription.containsAll(localNames);
-            if (omitsCopy || !patterns.isEmpty()) {
-                summary.addMissedTopics(targetName);
-            } else if (localNames.size() == 1 || !lastSubscription.containsAll(localNames)) {
-                summary.addUnverifiedTopics(targetName);
-            }
-        }
-        Set<String> subscription = group.getTopicsToSeed();
-        return summary.setPartlyMirrored(!topics.isEmpty() && group.positions.values().stream()
-                .filter(PositionState::hasOwnCommit).map(position -> position.partition)
-                .anyMatch(partition -> scope.findExportedOrigin(partition, target) == null
-                        && (subscription.isEmpty() || subscription.contains(partition.topic())))).build();
-    }
+        new SubscriptionInspector(scope, group).describeMove(target, summary);
+return summary.build();
+}
 
     /** Describes {@code group} to a command at this site. */
     GroupSummary describeTarget(GroupState group, Set<String> sites, boolean listPositions) {
@@ -117,8 +77,10 @@ logs = new LogInspector(scope, offsets);
             if (described.getState().equals(TranslationState.RAISED.name())) {
                 raisedPositions.add(described);
             }
-if (described.getCommittedOffset() >= 0 && scope.includesPartition(position.partition)
- && resolveLookup(logs.hasGapAfter(position.partition, described.getCommittedOffset()), summary)) { summary.setGapAhead(true); }
+            if (described.getCommittedOffset() >= 0
+                    && scope.includesPartition(position.partition)) {
+inspectLog(position.partition, described.getCommittedOffset(), summary);
+            }
             if (listPositions) {
                 summary.addPositions(described);
             }
@@ -138,7 +100,7 @@ if (described.getCommittedOffset() >= 0 && scope.includesPartition(position.part
                 || checkpoint.version().kind() != CheckpointVersion.Kind.COMMIT) {
             return false;
         }
-        LocalPosition translation = offsets.toLocal(position.partition, checkpoint.position());
+        LocalPosition translation = offsets.toLocal(position.partition, checkpoint.position(), checkpoint.version().details().gaps());
         return translation == null || translation.offset() != position.getCommittedOffset();
     }
 
@@ -146,12 +108,16 @@ if (described.getCommittedOffset() >= 0 && scope.includesPartition(position.part
         boolean unexported = group.positions.values().stream()
                 .anyMatch(position ->
                         position.getUnconvertedCommit() != null && scope.includesPartition(position.partition));
-        return describeSeeds(group)
+        return describeCheckpoints(group)
                 .setSite(scope.site())
                 .setGroup(group.name)
                 .setShareGroup(group.isShareGroup())
-                .setStatefulStreams(streamsDetector.isStatefulApplication(group.name, group.positions.values().stream().flatMap(position -> position.getCheckpoints().stream()).map(Checkpoint::metadata)))
-                .setActive(group.positions.values().stream().anyMatch(shard.activity::isActive))
+                .setStatefulStreams(streamsDetector.isStatefulApplication(
+                        group.name,
+                        group.positions.values().stream()
+                                .flatMap(position -> position.getCheckpoints().stream())
+                                .map(Checkpoint::metadata)))
+                .setPartlyMirrored(group.getExceededLimit() != null)
                 .setUnchangedMs(unexported ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - group.exportNanos));
     }
 
@@ -176,21 +142,34 @@ if (described.getCommittedOffset() >= 0 && scope.includesPartition(position.part
                 .build();
     }
 
-    private GroupSummary.Builder describeSeeds(GroupState group) {
-GroupSummary.Builder summary = GroupSummary.newBuilder().setSeedsExact(true);
+    private GroupSummary.Builder describeCheckpoints(GroupState group) {
+boolean active = group.positions.values().stream().anyMatch(shard.activity::isActive);
+GroupSummary.Builder summary = GroupSummary.newBuilder().setActive(active).setSeedsExact(true);
 for (PositionState position : group.positions.values()) {
 Checkpoint checkpoint = position.findCheckpoint(position.getSource());
-if (checkpoint != null && checkpoint.version().kind() == CheckpointVersion.Kind.SEED && scope.includesPartition(position.partition)
- && resolveLookup(logs.hasRecordsFrom(position.partition, checkpoint.position()), summary)) { summary.setSeedsExact(false); }
+if (checkpoint == null || !scope.includesPartition(position.partition)) { continue; }
+if (!checkpoint.version().details().exact() && !checkpoint.getSite().equals(scope.site())) { summary.setInexact(true); }
+// A seed above 0 is the log end at which a group in groups.latest started.
+if (checkpoint.version().kind() == CheckpointVersion.Kind.SEED && checkpoint.position().offset() == 0
+ && (active || resolveLookup(logs.hasRecordsFrom(position.partition, checkpoint.position(), group.exportNanos), summary))) { summary.setSeedsExact(false); }
 }
 return summary;
 }
 
-/** Returns false for a pending {@code result}, and records that in {@code summary}. */
-private static boolean resolveLookup(Optional<Boolean> result, GroupSummary.Builder summary) {
-if (result.isEmpty()) { summary.setLookupPending(true); }
-return result.orElse(false);
+private void inspectLog(TopicPartition partition, long committedOffset, GroupSummary.Builder summary) {
+long startOffset = offsets.findLogStart(partition);
+if (startOffset < 0) { summary.setLookupPending(true); }
+else if (committedOffset < startOffset) { summary.setBelowLogStart(true); }
+else if (resolveLookup(logs.hasGapAfter(partition, committedOffset), summary)) { summary.setGapAhead(true); }
 }
+
+/** Returns false for a pending {@code result}, and records that in {@code summary}. */
+    private static boolean resolveLookup(Optional<Boolean> result, GroupSummary.Builder summary) {
+        if (result.isEmpty()) {
+            summary.setLookupPending(true);
+        }
+        return result.orElse(false);
+    }
 
     /** Returns 0 if the count of any position is unknown. */
     private long countDeletedRecords(List<GroupSummary.Position> raisedPositions) {
@@ -208,17 +187,4 @@ return result.orElse(false);
         return recordCount;
     }
 
-    private static List<Pattern> getPatterns(GroupState group) {
-        try {
-            return group.subscriptions.values().stream()
-                    .map(Subscription::pattern)
-                    .filter(pattern -> !pattern.isEmpty())
-                    .distinct()
-                    .map(Pattern::compile)
-                    .toList();
-        } catch (PatternSyntaxException e) {
-            // Brokers use RE2, which accepts a few expressions that Java does not.
-            return List.of();
-        }
-    }
 }

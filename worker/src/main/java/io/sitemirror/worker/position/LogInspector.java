@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
-import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.state.MirrorScope;
 import java.util.Objects;
@@ -11,10 +10,17 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Describes what follows a position in a local log. An empty result waits for an offset lookup. */
 record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
-    Optional<Boolean> hasRecordsFrom(TopicPartition partition, OriginPosition position) {
-        Optional<ConvertedCommit> end = convertLogEnd(partition);
-        return convertPosition(partition, position).flatMap(start -> end.map(last ->
-                !last.position().topicId().equals(start.position().topicId()) || last.position().offset() != start.position().offset()));
+/** Considers at least the records that an origin had at {@code nanoTime}, or that a copy is known to have. */
+Optional<Boolean> hasRecordsFrom(TopicPartition partition, OriginPosition position, long nanoTime) {
+if (scope.isOrigin(partition)) {
+long endOffset = offsets.findLogEnd(partition, nanoTime);
+return Optional.ofNullable(offsets.toLocal(partition, position)).filter(start -> endOffset >= 0).map(start -> start.offset() < endOffset);
+}
+        Optional<ConvertedCommit> end = convertCopyEnd(partition);
+        return convertPosition(partition, position)
+                .flatMap(start -> end.map(last ->
+                        !last.position().topicId().equals(start.position().topicId())
+                                || last.position().offset() != start.position().offset()));
     }
 
     /** Returns whether a copy lacks origin records after {@code offset}, which another site may hold. */
@@ -22,19 +28,22 @@ record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
         if (scope.isOrigin(partition)) {
             return Optional.of(false);
         }
-        return convertLogEnd(partition).flatMap(end -> end.gaps() == null || end.gaps().isEmpty() ? Optional.of(false)
-                : convertOffset(partition, offset).map(start -> !Objects.equals(start.gaps(), end.gaps())));
+        return convertCopyEnd(partition)
+                .flatMap(end -> end.gaps() == null || end.gaps().isEmpty()
+                        ? Optional.of(false)
+                        : convertOffset(partition, offset).map(start -> !Objects.equals(start.gaps(), end.gaps())));
     }
 
-    private Optional<ConvertedCommit> convertLogEnd(TopicPartition partition) {
-        // An origin would wait for the highest epoch to begin; in a copy, that epoch selects the last segment.
-        int leaderEpoch = scope.isOrigin(partition) ? OriginPosition.UNKNOWN_EPOCH : Integer.MAX_VALUE;
-        return Optional.ofNullable(scope.topics().get(partition.topic()))
-                .flatMap(topic -> convertPosition(partition, new OriginPosition(topic.originId(), leaderEpoch, Long.MAX_VALUE / 2)));
+    private Optional<ConvertedCommit> convertCopyEnd(TopicPartition partition) {
+        // A position after all epochs is clamped to the known end without a lookup.
+return Optional.ofNullable(scope.topics().get(partition.topic()))
+                .flatMap(topic -> convertPosition(
+                        partition, new OriginPosition(topic.originId(), Integer.MAX_VALUE, Long.MAX_VALUE / 2)));
     }
 
     private Optional<ConvertedCommit> convertPosition(TopicPartition partition, OriginPosition position) {
-        return Optional.ofNullable(offsets.toLocal(partition, position)).flatMap(local -> convertOffset(partition, local.offset()));
+        return Optional.ofNullable(offsets.toLocal(partition, position))
+                .flatMap(local -> convertOffset(partition, local.offset()));
     }
 
     /** The commit time is irrelevant without a leader epoch. */

@@ -8,6 +8,7 @@ import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.query.GroupSelector;
+import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.wire.MessageCompression;
@@ -15,7 +16,6 @@ import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.topic.TopicCatalog;
-import io.sitemirror.worker.position.query.StreamsDetector;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -37,20 +37,21 @@ final class PositionsServer implements Requests.Handler {
     private final ShardContext context;
     private final Transport transport;
     private final ObservableValue<MirrorConfig> config;
-private final ObservableValue<TopicCatalog> catalog;
+    private final ObservableValue<TopicCatalog> catalog;
 
     PositionsServer(
             String site,
             PositionMirror mirror,
             ShardContext context,
             Transport transport,
-            ObservableValue<MirrorConfig> config, ObservableValue<TopicCatalog> catalog) {
+            ObservableValue<MirrorConfig> config,
+            ObservableValue<TopicCatalog> catalog) {
         this.site = site;
         this.mirror = mirror;
         this.context = context;
         this.transport = transport;
         this.config = config;
-this.catalog = catalog;
+        this.catalog = catalog;
     }
 
     @Override
@@ -76,11 +77,14 @@ this.catalog = catalog;
         PositionsResponse.Builder response = PositionsResponse.newBuilder();
         Set<String> groupsToResolve = Set.copyOf(request.getResolveGroupsList());
         Set<String> sites = config.get().sites().keySet();
-StreamsDetector streamsDetector = new StreamsDetector(catalog.get());
+        StreamsDetector streamsDetector = new StreamsDetector(catalog.get());
         for (PositionShard shard : mirror.getRunningShards()) {
             response.addShards(shard.id.index());
             GroupInspector inspector = new GroupInspector(
-                    shard, context.offsets(), streamsDetector, context.scheduler().getNanoTime());
+                    shard,
+                    context.offsets(),
+                    streamsDetector,
+                    context.scheduler().getNanoTime());
             for (GroupState group : shard.state.groups.values()) {
                 if (!group.included
                         || !selector.test(group.name)
@@ -94,7 +98,7 @@ StreamsDetector streamsDetector = new StreamsDetector(catalog.get());
                 response.addGroups(
                         peerSite.equals(site)
                                 ? inspector.describeTarget(group, sites, request.hasGroup())
-                                : inspector.describeSource(group, peerSite, sites));
+                                : inspector.describeSource(group, peerSite));
             }
         }
         return response.build();

@@ -5,23 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.position.query.FailoverAssessment;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
+import io.sitemirror.worker.position.query.FailoverRun;
+import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
-import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
-import io.sitemirror.worker.position.query.StreamsDetector;
-import io.sitemirror.worker.position.query.FailoverRun;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
-import java.util.Optional;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import org.apache.kafka.common.Uuid;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -175,37 +172,45 @@ class FailoverScenarioTest {
 
     @Test
     void refusesAStreamsApplicationWithAnExcludedChangelog() {
-TopicCatalog catalog = north.catalog.get();
-north.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), catalog.remoteTopics(), Map.of(GROUP + "-eu-counts-changelog", "excluded")));
-assertThat(stopAndAssessGroup().state()).isEqualTo(State.READY);
+        TopicCatalog catalog = north.catalog.get();
+        north.catalog.set(new TopicCatalog(
+                true,
+                catalog.exportedTopics(),
+                catalog.remoteTopics(),
+                Map.of(GROUP + "-eu-counts-changelog", "excluded")));
+        assertThat(stopAndAssessGroup().state()).isEqualTo(State.READY);
 
-north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
-north.coordinator.commitOffset(GROUP, north.getPartition("north"), new OffsetAndMetadata(120, Optional.of(0), "AgAAAYvP5WgA"));
-assertThat(stopAndAssessGroup().state()).isEqualTo(State.STATEFUL_STREAMS);
-}
+        north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+        north.coordinator.commitOffset(
+                GROUP, north.getPartition("north"), new OffsetAndMetadata(120, Optional.of(0), "AgAAAYvP5WgA"));
+        assertThat(stopAndAssessGroup().state()).isEqualTo(State.STATEFUL_STREAMS);
+    }
 
-@Test
-void refusesAGroupThatReadsAnUnmirroredTopic() {
-north.coordinator.setSubscribedTopics(GROUP, List.of("orders", "east.orders", "harbor.orders", "salaries"));
-north.coordinator.commitOffset(GROUP, new TopicPartition("salaries", 0), new OffsetAndMetadata(5));
+    @Test
+    void refusesAGroupThatReadsAnUnmirroredTopic() {
+        north.coordinator.setSubscribedTopics(GROUP, List.of("orders", "east.orders", "harbor.orders", "salaries"));
+        north.coordinator.commitOffset(GROUP, new TopicPartition("salaries", 0), new OffsetAndMetadata(5));
 
-FailoverReport.Group group = stopAndAssessGroup();
-assertThat(group.state()).isEqualTo(State.PARTLY_MIRRORED);
-assertThat(group.skippedRecordCount()).isNull();
-}
+        FailoverReport.Group group = stopAndAssessGroup();
+        assertThat(group.state()).isEqualTo(State.PARTLY_MIRRORED);
+        assertThat(group.skippedRecordCount()).isNull();
+    }
 
-@Test
-void resolvingAConflictIsNoSuccess() {
-FailoverRun run = new FailoverRun(GROUP, "east", null);
-GroupSummary.Builder summary = GroupSummary.newBuilder().setSite("east").setGroup(GROUP).putPositionCounts("LOCAL", 1);
-PositionsResponse.Builder response = PositionsResponse.newBuilder().addAllSites(SITES).addAllCompleteSites(SITES);
-run.applyResponse(response.addGroups(summary.addConflictSites("north")).build(), 0, 0);
-assertThat(run.createRequest().getResolveGroupsList()).containsExactly(GROUP);
+    @Test
+    void resolvingAConflictIsNoSuccess() {
+        FailoverRun run = new FailoverRun(GROUP, "east", null);
+        GroupSummary.Builder summary =
+                GroupSummary.newBuilder().setSite("east").setGroup(GROUP).putPositionCounts("LOCAL", 1);
+        PositionsResponse.Builder response =
+                PositionsResponse.newBuilder().addAllSites(SITES).addAllCompleteSites(SITES);
+        run.applyResponse(response.addGroups(summary.addConflictSites("north")).build(), 0, 0);
+        assertThat(run.createRequest().getResolveGroupsList()).containsExactly(GROUP);
 
-FailoverReport report = run.applyResponse(response.setGroups(0, summary.clearConflictSites()).build(), 0, 5_000);
-assertThat(report.groups().get(0).state()).isEqualTo(State.CONFLICT_RESOLVED);
-assertThat(report.groups().get(0).repeatedRecordCount()).isNull();
-}
+        FailoverReport report = run.applyResponse(
+                response.setGroups(0, summary.clearConflictSites()).build(), 0, 5_000);
+        assertThat(report.groups().get(0).state()).isEqualTo(State.CONFLICT_RESOLVED);
+        assertThat(report.groups().get(0).repeatedRecordCount()).isNull();
+    }
 
     @Test
     void refusesADivergedPosition() {
@@ -218,10 +223,43 @@ assertThat(report.groups().get(0).repeatedRecordCount()).isNull();
                         .putPositionCounts("DIVERGED", 1))
                 .build();
 
-        FailoverReport report = new FailoverAssessment(response, "east", null, 0, Long.MAX_VALUE, SITES, Set.of()).createReport();
+        FailoverReport report =
+                new FailoverAssessment(response, "east", null, 0, Long.MAX_VALUE, SITES, Set.of()).createReport();
         assertThat(report.isReady()).isFalse();
         assertThat(report.groups().get(0).skippedRecordCount()).isNull();
     }
+
+    @Test
+    void isNotReadyWhileAThirdSiteMayHaveLaterCommits() {
+        mesh.isolateSite(mesh.sites.get(2));
+        mesh.advanceSeconds(5);
+
+        assertThat(stopAndAssessGroup().state()).isEqualTo(State.SOURCE_UNREACHABLE);
+        assertThat(assessGroup("north").state()).isEqualTo(State.READY);
+    }
+
+@Test
+void refusesAStoppedConsumerOfThePlainTopicAfterATakeover() {
+north.coordinator.setSubscribedTopics("audit", List.of("orders"));
+north.commitPosition("audit", "north", 50);
+mesh.advanceSeconds(3);
+north.leaveGroup("audit");
+mesh.advanceSeconds(70);
+north.killWorkers();
+north.startWorkers();
+
+FailoverReport.Group group = stopAndAssessGroup();
+assertThat(group.group()).isEqualTo("audit");
+assertThat(group.state()).isEqualTo(State.WOULD_SKIP);
+}
+
+@Test
+void refusesAnOffsetThatRetentionHasJustPassed() {
+assertThat(stopAndAssessGroup().state()).isEqualTo(State.READY);
+east.startOffset = 300;
+
+assertThat(assessGroup(null).state()).isEqualTo(State.WOULD_SKIP);
+}
 
     @Test
     void ignoresActivityAtSitesOtherThanTheNamedSource() {
@@ -241,14 +279,18 @@ assertThat(report.groups().get(0).repeatedRecordCount()).isNull();
         mesh.sites.stream().filter(site -> mesh.isConnected(site, east)).forEach(site -> {
             response.addCompleteSites(site.name);
             site.workers.forEach(worker -> worker.mirror.getRunningShards().forEach(shard -> {
-                GroupInspector inspector = new GroupInspector(shard, worker.translator, new StreamsDetector(site.catalog.get()), worker.process.getNanoTime());
+                GroupInspector inspector = new GroupInspector(
+                        shard,
+                        worker.translator,
+                        new StreamsDetector(site.catalog.get()),
+                        worker.process.getNanoTime());
                 shard.state
                         .groups
                         .values()
                         .forEach(group -> response.addGroups(
                                 site.equals(east)
                                         ? inspector.describeTarget(group, SITES, false)
-                                        : inspector.describeSource(group, "east", SITES)));
+                                        : inspector.describeSource(group, "east")));
             }));
         });
         return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE, answeredSites, Set.of())

@@ -8,15 +8,14 @@ import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
-import io.sitemirror.worker.position.query.FailoverRun;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.FailoverRun;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,15 +35,18 @@ record SimulatedCommands(CopyingMesh mesh) {
     boolean runFailover(CopyingSite target, String group, Duration timeout) {
         long startMs = mesh.simulation.getCurrentTimeMillis();
         FailoverRun run = new FailoverRun(group, target.name, null);
-while (mesh.simulation.getCurrentTimeMillis() - startMs < timeout.toMillis()) {
-long queryMs = mesh.simulation.getCurrentTimeMillis();
-PositionsResponse response = sendRequest(target, run.createRequest());
-if (response.getCompleteSitesList().contains(target.name)) {
-FailoverReport report = run.applyResponse(response, mesh.simulation.getCurrentTimeMillis() - queryMs, queryMs - startMs);
-mesh.traceEvent("{}: failover reports {}", target, report);
-if (!report.hasPendingGroups()) { return report.isReady(); }
-}
-mesh.simulation.advanceTime(Duration.ofMillis(500));
+        while (mesh.simulation.getCurrentTimeMillis() - startMs < timeout.toMillis()) {
+            long queryMs = mesh.simulation.getCurrentTimeMillis();
+            PositionsResponse response = sendRequest(target, run.createRequest());
+            if (response.getCompleteSitesList().contains(target.name)) {
+                FailoverReport report = run.applyResponse(
+                        response, mesh.simulation.getCurrentTimeMillis() - queryMs, queryMs - startMs);
+                mesh.traceEvent("{}: failover reports {}", target, report);
+                if (!report.hasPendingGroups()) {
+                    return report.isReady();
+                }
+            }
+            mesh.simulation.advanceTime(Duration.ofMillis(500));
         }
         return false;
     }

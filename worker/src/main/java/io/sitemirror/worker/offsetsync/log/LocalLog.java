@@ -51,6 +51,7 @@ public final class LocalLog {
     private long endLookupNanos;
     private boolean startLookupPending;
     private boolean endLookupPending;
+private boolean endLookedUp;
 
     /** {@code endLookupDelay} is the time for which queries are collected before the log end is looked up. */
     public LocalLog(PartitionReader reader, LeaderEpochs leaderEpochs, Duration endLookupDelay, Listener listener) {
@@ -96,6 +97,7 @@ public final class LocalLog {
         awaitedOffsets.clear();
         startOffset = PENDING;
         endOffset = 0;
+endLookedUp = false;
         startLookupPending = false;
         endLookupPending = false;
         refreshStartOffset();
@@ -168,6 +170,13 @@ public final class LocalLog {
         return PENDING;
     }
 
+/** Returns the log end at {@code nanoTime} or later, or {@link #PENDING}. */
+public long findEndSince(long nanoTime) {
+if (endLookedUp && endLookupNanos - nanoTime >= 0) { return endOffset; }
+scheduleEndLookup();
+return PENDING;
+}
+
     /** Records that the log extends at least to {@code offset}. */
     public void advanceEndOffset(long offset) {
         endOffset = Math.max(endOffset, offset);
@@ -209,6 +218,7 @@ public final class LocalLog {
         reader.lookUpEpochEnd(leaderEpoch, end -> {
             endLookupPending = false;
             endLookupNanos = requestNanos;
+endLookedUp = true;
             advanceEndOffset(end.offset());
             expireAwaitedOffsets();
             if (awaitedOffsets.values().longStream().anyMatch(queryNanos -> queryNanos - requestNanos < 0)) {

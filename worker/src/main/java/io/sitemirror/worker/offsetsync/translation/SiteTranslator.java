@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync.translation;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.fetch.LogReader;
@@ -142,6 +143,18 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
+public long findLogStart(TopicPartition partition) {
+PartitionTranslator translator = getTranslator(partition);
+return translator == null ? LocalLog.PENDING : translator.log.getStartOffset();
+}
+
+@Override
+public long findLogEnd(TopicPartition partition, long nanoTime) {
+PartitionTranslator translator = getTranslator(partition);
+return translator == null || !translator.log.isLoaded() ? LocalLog.PENDING : translator.log.findEndSince(nanoTime);
+}
+
+@Override
     public void setChangeListener(ChangeListener listener) {
         changeListener = listener;
     }

@@ -27,7 +27,8 @@ public record FailoverAssessment(
         @Nullable String source,
         long queryMs,
         long elapsedMs,
-        Set<String> answeredSites, Set<String> resolvedGroups) {
+        Set<String> answeredSites,
+        Set<String> resolvedGroups) {
     /** A source whose checkpoints are younger than this may only be replacing a worker. */
     private static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
 
@@ -60,8 +61,12 @@ public record FailoverAssessment(
         Long ageMs = sources.stream().allMatch(local::containsAgeMs)
                 ? sources.stream().map(local::getAgeMsOrThrow).reduce(0L, Math::max)
                 : null;
-        FailoverReport.State state = findState(local, remotes, sources);
-        Long missingRecordCount = sources.stream().allMatch(this::isReachable) ? countMissingRecords(local) : null;
+        // The group may have moved to a site since that became unreachable, so every site counts as a source.
+        List<String> possibleSources =
+                response.getSitesList().stream().filter(this::isSource).toList();
+        FailoverReport.State state = findState(local, remotes, possibleSources);
+        Long missingRecordCount =
+                possibleSources.stream().allMatch(this::isReachable) ? countMissingRecords(local) : null;
         return new FailoverReport.Group(
                 group,
                 state,
@@ -100,8 +105,9 @@ public record FailoverAssessment(
             return FailoverReport.State.COPY_BEHIND;
         }
         if (countPositions(local, TranslationState.PENDING) + countPositions(local, TranslationState.REJECTED) > 0
-|| local.getLookupPending() || remotes.stream().anyMatch(GroupSummary::getLookupPending)
-|| sources.stream().anyMatch(site -> !isReachable(site) && !isDark(site, local))
+                || local.getLookupPending()
+                || remotes.stream().anyMatch(GroupSummary::getLookupPending)
+                || sources.stream().anyMatch(site -> !isReachable(site) && !isDark(site, local))
                 || !remotes.stream().allMatch(remote -> isTranslated(remote, local))) {
             return FailoverReport.State.CHECKPOINT_PENDING;
         }
@@ -111,17 +117,22 @@ public record FailoverAssessment(
         if (local.getStatefulStreams() || remotes.stream().anyMatch(GroupSummary::getStatefulStreams)) {
             return FailoverReport.State.STATEFUL_STREAMS;
         }
-        if (hasPositions(local, TranslationState.RAISED) || missesTopics(remotes)) {
+        if (hasPositions(local, TranslationState.RAISED) || local.getBelowLogStart() || missesTopics(remotes)) {
             return FailoverReport.State.WOULD_SKIP;
         }
-if (local.getPartlyMirrored() || remotes.stream().anyMatch(GroupSummary::getPartlyMirrored)) { return FailoverReport.State.PARTLY_MIRRORED; }
-if (resolvedGroups.contains(local.getGroup())) { return FailoverReport.State.CONFLICT_RESOLVED; }
-if (!reachable) {
+        if (local.getPartlyMirrored() || remotes.stream().anyMatch(GroupSummary::getPartlyMirrored)) {
+            return FailoverReport.State.PARTLY_MIRRORED;
+        }
+        if (resolvedGroups.contains(local.getGroup())) {
+            return FailoverReport.State.CONFLICT_RESOLVED;
+        }
+        if (!reachable) {
             return FailoverReport.State.SOURCE_UNREACHABLE;
         }
         if (hasPositions(local, TranslationState.DIVERGED) || local.getGapAhead()) {
             return FailoverReport.State.DIVERGED;
         }
+if (local.getInexact()) { return FailoverReport.State.INEXACT; }
         return hasInexactSeeds(local, remotes) ? FailoverReport.State.SEEDED : FailoverReport.State.READY;
     }
 
@@ -136,7 +147,10 @@ if (!reachable) {
             FailoverReport.State state, GroupSummary local, List<GroupSummary> remotes) {
         boolean unknown = state == FailoverReport.State.SHARE_GROUP
                 || state == FailoverReport.State.CONFLICT
-                || state == FailoverReport.State.STATEFUL_STREAMS || state == FailoverReport.State.CONFLICT_RESOLVED || state == FailoverReport.State.PARTLY_MIRRORED || local.getGapAhead() || local.getLookupPending()
+                || state == FailoverReport.State.STATEFUL_STREAMS
+                || state == FailoverReport.State.CONFLICT_RESOLVED
+                || state == FailoverReport.State.PARTLY_MIRRORED
+                || local.getGapAhead() || local.getBelowLogStart() || local.getLookupPending()
                 || missesTopics(remotes)
                 || local.getPositionCountsCount() == 0
                 || local.getWithheldPositionCount() > 0
@@ -156,13 +170,15 @@ if (!reachable) {
                         || state == FailoverReport.State.COPY_BEHIND
                         || state == FailoverReport.State.WOULD_SKIP)
                 && local.getWithheldPositionCount() == 0
-                && !hasInexactSeeds(local, remotes) && !hasPositions(local, TranslationState.DIVERGED, TranslationState.REJECTED)
+                && !local.getInexact() && !hasInexactSeeds(local, remotes)
+                && !hasPositions(local, TranslationState.DIVERGED, TranslationState.REJECTED)
                 && remotes.stream().allMatch(remote -> isTranslated(remote, local));
     }
 
-private static boolean hasInexactSeeds(GroupSummary local, List<GroupSummary> remotes) {
-return hasPositions(local, TranslationState.SEEDED) && !(local.getSeedsExact() && remotes.stream().allMatch(GroupSummary::getSeedsExact));
-}
+    private static boolean hasInexactSeeds(GroupSummary local, List<GroupSummary> remotes) {
+        return hasPositions(local, TranslationState.SEEDED)
+                && !(local.getSeedsExact() && remotes.stream().allMatch(GroupSummary::getSeedsExact));
+    }
 
     private static boolean missesTopics(List<GroupSummary> remotes) {
         return remotes.stream().anyMatch(remote -> remote.getMissedTopicsCount() > 0);

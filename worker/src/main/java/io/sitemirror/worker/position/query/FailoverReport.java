@@ -35,6 +35,8 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
         SOURCE_UNREACHABLE,
         /** The sites hold different records of a partition, so the move may skip or repeat records. */
         DIVERGED,
+/** A checkpoint may precede the commit that it was converted from, so the move may repeat records. */
+INEXACT,
         /** A partition without a commit starts at its seed, which may precede the group's start at the source. */
         SEEDED,
         /** The group can start at the target with no skip and no repeat. */
@@ -90,7 +92,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
                 ? List.of("No mirrored group matches the pattern.")
                 : groups.stream()
                         .filter(group -> group.state() != State.READY
-                                && group.state() != State.SEEDED
+                                && group.state() != State.SEEDED && group.state() != State.INEXACT
                                 && (group.state() != State.SOURCE_UNREACHABLE || group.skippedRecordCount() == null))
                         .map(group -> "Group " + group.group() + " is in state " + group.state() + ".")
                         .toList();

@@ -25,7 +25,10 @@ public final class FailoverRun {
 
     /** Returns the next query, which resolves the conflicts of groups that have stopped or run at the target. */
     public PositionsRequest createRequest() {
-        return PositionsRequest.newBuilder().setGroupPattern(groupPattern).addAllResolveGroups(groupsToResolve).build();
+        return PositionsRequest.newBuilder()
+                .setGroupPattern(groupPattern)
+                .addAllResolveGroups(groupsToResolve)
+                .build();
     }
 
     /** Assesses the response to the last request. The times are those of {@link FailoverAssessment}. */
@@ -36,11 +39,14 @@ public final class FailoverRun {
         }
         answeredSites.addAll(response.getCompleteSitesList());
         resolvedGroups.addAll(groupsToResolve);
-        FailoverReport report = new FailoverAssessment(response, target, source, queryMs, elapsedMs, answeredSites, resolvedGroups).createReport();
+        FailoverReport report = new FailoverAssessment(
+                        response, target, source, queryMs, elapsedMs, answeredSites, resolvedGroups)
+                .createReport();
         groupsToResolve = report.groups().stream()
                 .filter(group -> group.state() == FailoverReport.State.CONFLICT
                         && (group.activeSites().isEmpty() || group.activeSites().contains(target)))
-                .map(FailoverReport.Group::group).toList();
+                .map(FailoverReport.Group::group)
+                .toList();
         return report;
     }
 }

@@ -7,15 +7,14 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.wire.MessageCompression;
+import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -81,9 +80,8 @@ public final class PositionsClient {
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         FailoverRun run = new FailoverRun(groups.toString(), site, source);
-while (true) {
-            FailoverReport report =
-                    assessFailover(run, getElapsedMs(startNanos));
+        while (true) {
+            FailoverReport report = assessFailover(run, getElapsedMs(startNanos));
             if (!report.hasPendingGroups() || getElapsedMs(startNanos) >= timeout.toMillis()) {
                 return report;
             }
@@ -94,12 +92,18 @@ while (true) {
     }
 
     private FailoverReport assessFailover(FailoverRun run, long elapsedMs) throws IOException, InterruptedException {
-long queryNanos = System.nanoTime();
-PositionsResponse response = sendRequest(run.createRequest());
-return run.applyResponse(response, getElapsedMs(queryNanos), elapsedMs);
-}
+        long queryNanos = System.nanoTime();
+        PositionsResponse response = sendRequest(run.createRequest());
+        // A query starts the offset lookups that it needs, so a single assessment needs a second query.
+        if (response.getGroupsList().stream().anyMatch(GroupSummary::getLookupPending)) {
+            Thread.sleep(MIN_POLL_INTERVAL_MS);
+            queryNanos = System.nanoTime();
+            response = sendRequest(run.createRequest());
+        }
+        return run.applyResponse(response, getElapsedMs(queryNanos), elapsedMs);
+    }
 
-private PositionsResponse sendRequest(PositionsRequest request) throws IOException, InterruptedException {
+    private PositionsResponse sendRequest(PositionsRequest request) throws IOException, InterruptedException {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             PositionsResponse response =
                     PositionsResponse.parseFrom(MessageCompression.decompress(sendToAnyWorker(request.toByteArray())));

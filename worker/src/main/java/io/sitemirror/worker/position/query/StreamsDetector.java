@@ -15,8 +15,11 @@ public final class StreamsDetector {
     private final NavigableSet<String> internalTopics;
 
     public StreamsDetector(TopicCatalog catalog) {
-        internalTopics = Stream.of(catalog.exportedTopics().keySet().stream(), catalog.excludedTopics().keySet().stream(),
-                        catalog.remoteTopics().values().stream().map(copy -> copy.origin().name()))
+        internalTopics = Stream.of(
+                        catalog.exportedTopics().keySet().stream(),
+                        catalog.excludedTopics().keySet().stream(),
+                        catalog.remoteTopics().values().stream()
+                                .map(copy -> copy.origin().name()))
                 .flatMap(names -> names)
                 .filter(name -> name.endsWith("-changelog") || name.endsWith("-repartition"))
                 .collect(Collectors.toCollection(TreeSet::new));
