@@ -20,3 +20,6 @@ Two wrong guesses:
 - An origin's end was found by translating an offset beyond it. That result is valid for only 2 s after a lookup, so on real
   brokers `/ready?group=` answered 503 just after exit 0. Repeating the query passed the test, but a query that waits 4 s for a
   dark site would never have seen a result. `findLogEnd` now accepts any lookup made after the group's last commit.
+
+One case still skips after exit 0: a plain subscription to a topic with a single origin, which brokers cannot tell from a
+client-side pattern. Refusing it would also refuse every correct consumer of such a topic. Its skips are reported as unknown.

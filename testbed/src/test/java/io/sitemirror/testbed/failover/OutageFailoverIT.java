@@ -30,27 +30,30 @@ class OutageFailoverIT extends NorthTopicFixture {
         assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("source_unreachable");
     }
 
-/** Harbor never gets the values from 100 to 199, which East holds. */
-@Test
-void failoverRefusesToPassRecordsThatOnlyOneCopyHolds() throws Exception {
-topic.awaitLog(HARBOR, LAST_VALUE);
-testbed.cutDirection(NORTH, HARBOR);
-topic.produceRecords(100);
-topic.awaitLog(EAST, 199);
-group.consumeAt(EAST, 0, 30);
-topic.getAdmin(NORTH).deleteTopics(List.of(topic.name)).all().get();
-waitUntil(() -> assertThat(topic.getAdmin(NORTH).listTopics().names().get()).doesNotContain(topic.name));
-// A connection that outlives the cut would still deliver the records.
-waitUntil(() -> assertThat(JavaPrograms.runCommand(testbed, "status", "--site", HARBOR).get("peers")).anyMatch(peer -> peer.get("connection_count").asInt() == 0));
-topic.createAtOrigin(Map.of());
-topic.produceRecords(100);
-testbed.healSite(NORTH);
-assertThat(topic.awaitLog(HARBOR, 299)).hasSize(200);
+    /** Harbor never gets the values from 100 to 199, which East holds. */
+    @Test
+    void failoverRefusesToPassRecordsThatOnlyOneCopyHolds() throws Exception {
+        topic.awaitLog(HARBOR, LAST_VALUE);
+        testbed.cutDirection(NORTH, HARBOR);
+        topic.produceRecords(100);
+        topic.awaitLog(EAST, 199);
+        group.consumeAt(EAST, 0, 30);
+        topic.getAdmin(NORTH).deleteTopics(List.of(topic.name)).all().get();
+        waitUntil(() ->
+                assertThat(topic.getAdmin(NORTH).listTopics().names().get()).doesNotContain(topic.name));
+        // A connection that outlives the cut would still deliver the records.
+        waitUntil(() -> assertThat(JavaPrograms.runCommand(testbed, "status", "--site", HARBOR)
+                        .get("peers"))
+                .anyMatch(peer -> peer.get("connection_count").asInt() == 0));
+        topic.createAtOrigin(Map.of());
+        topic.produceRecords(100);
+        testbed.healSite(NORTH);
+        assertThat(topic.awaitLog(HARBOR, 299)).hasSize(200);
 
-JsonNode report = JavaPrograms.runCommand(testbed, 1, "failover", "--to", HARBOR, "--group", group.id());
-assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("diverged");
-assertThat(report.at("/groups/0/skipped_record_count").isNull()).isTrue();
-}
+        JsonNode report = JavaPrograms.runCommand(testbed, 1, "failover", "--to", HARBOR, "--group", group.id());
+        assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("diverged");
+        assertThat(report.at("/groups/0/skipped_record_count").isNull()).isTrue();
+    }
 
     @Test
     void returningSiteWithStaleCommitsDoesNotOverrideTheMove() throws Exception {

@@ -1,8 +1,6 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
@@ -19,8 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 import org.apache.kafka.common.TopicPartition;
 
 /** Describes the groups of one running shard for the {@code positions} and {@code failover} commands. */
@@ -45,8 +41,8 @@ final class GroupInspector {
     GroupSummary describeSource(GroupState group, String target) {
         GroupSummary.Builder summary = describeActivity(group);
         new SubscriptionInspector(scope, group).describeMove(target, summary);
-return summary.build();
-}
+        return summary.build();
+    }
 
     /** Describes {@code group} to a command at this site. */
     GroupSummary describeTarget(GroupState group, Set<String> sites, boolean listPositions) {
@@ -77,9 +73,8 @@ return summary.build();
             if (described.getState().equals(TranslationState.RAISED.name())) {
                 raisedPositions.add(described);
             }
-            if (described.getCommittedOffset() >= 0
-                    && scope.includesPartition(position.partition)) {
-inspectLog(position.partition, described.getCommittedOffset(), summary);
+            if (described.getCommittedOffset() >= 0 && scope.includesPartition(position.partition)) {
+                inspectLog(position.partition, described.getCommittedOffset(), summary);
             }
             if (listPositions) {
                 summary.addPositions(described);
@@ -100,7 +95,10 @@ inspectLog(position.partition, described.getCommittedOffset(), summary);
                 || checkpoint.version().kind() != CheckpointVersion.Kind.COMMIT) {
             return false;
         }
-        LocalPosition translation = offsets.toLocal(position.partition, checkpoint.position(), checkpoint.version().details().gaps());
+        LocalPosition translation = offsets.toLocal(
+                position.partition,
+                checkpoint.position(),
+                checkpoint.version().details().gaps());
         return translation == null || translation.offset() != position.getCommittedOffset();
     }
 
@@ -143,27 +141,42 @@ inspectLog(position.partition, described.getCommittedOffset(), summary);
     }
 
     private GroupSummary.Builder describeCheckpoints(GroupState group) {
-boolean active = group.positions.values().stream().anyMatch(shard.activity::isActive);
-GroupSummary.Builder summary = GroupSummary.newBuilder().setActive(active).setSeedsExact(true);
-for (PositionState position : group.positions.values()) {
-Checkpoint checkpoint = position.findCheckpoint(position.getSource());
-if (checkpoint == null || !scope.includesPartition(position.partition)) { continue; }
-if (!checkpoint.version().details().exact() && !checkpoint.getSite().equals(scope.site())) { summary.setInexact(true); }
-// A seed above 0 is the log end at which a group in groups.latest started.
-if (checkpoint.version().kind() == CheckpointVersion.Kind.SEED && checkpoint.position().offset() == 0
- && (active || resolveLookup(logs.hasRecordsFrom(position.partition, checkpoint.position(), group.exportNanos), summary))) { summary.setSeedsExact(false); }
-}
-return summary;
-}
+        boolean active = group.positions.values().stream().anyMatch(shard.activity::isActive);
+        GroupSummary.Builder summary =
+                GroupSummary.newBuilder().setActive(active).setSeedsExact(true);
+        for (PositionState position : group.positions.values()) {
+            Checkpoint checkpoint = position.findCheckpoint(position.getSource());
+            if (checkpoint == null || !scope.includesPartition(position.partition)) {
+                continue;
+            }
+            if (!checkpoint.version().details().exact() && !checkpoint.getSite().equals(scope.site())) {
+                summary.setInexact(true);
+            }
+            // A seed above 0 is the log end at which a group in groups.latest started.
+            if (checkpoint.version().kind() == CheckpointVersion.Kind.SEED
+                    && checkpoint.position().offset() == 0
+                    && (active
+                            || resolveLookup(
+                                    logs.hasRecordsFrom(position.partition, checkpoint.position(), group.exportNanos),
+                                    summary))) {
+                summary.setSeedsExact(false);
+            }
+        }
+        return summary;
+    }
 
-private void inspectLog(TopicPartition partition, long committedOffset, GroupSummary.Builder summary) {
-long startOffset = offsets.findLogStart(partition);
-if (startOffset < 0) { summary.setLookupPending(true); }
-else if (committedOffset < startOffset) { summary.setBelowLogStart(true); }
-else if (resolveLookup(logs.hasGapAfter(partition, committedOffset), summary)) { summary.setGapAhead(true); }
-}
+    private void inspectLog(TopicPartition partition, long committedOffset, GroupSummary.Builder summary) {
+        long startOffset = offsets.findLogStart(partition);
+        if (startOffset < 0) {
+            summary.setLookupPending(true);
+        } else if (committedOffset < startOffset) {
+            summary.setBelowLogStart(true);
+        } else if (resolveLookup(logs.hasGapAfter(partition, committedOffset), summary)) {
+            summary.setGapAhead(true);
+        }
+    }
 
-/** Returns false for a pending {@code result}, and records that in {@code summary}. */
+    /** Returns false for a pending {@code result}, and records that in {@code summary}. */
     private static boolean resolveLookup(Optional<Boolean> result, GroupSummary.Builder summary) {
         if (result.isEmpty()) {
             summary.setLookupPending(true);
@@ -186,5 +199,4 @@ else if (resolveLookup(logs.hasGapAfter(partition, committedOffset), summary)) {
         }
         return recordCount;
     }
-
 }

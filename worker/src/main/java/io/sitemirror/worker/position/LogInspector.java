@@ -10,12 +10,14 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Describes what follows a position in a local log. An empty result waits for an offset lookup. */
 record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
-/** Considers at least the records that an origin had at {@code nanoTime}, or that a copy is known to have. */
-Optional<Boolean> hasRecordsFrom(TopicPartition partition, OriginPosition position, long nanoTime) {
-if (scope.isOrigin(partition)) {
-long endOffset = offsets.findLogEnd(partition, nanoTime);
-return Optional.ofNullable(offsets.toLocal(partition, position)).filter(start -> endOffset >= 0).map(start -> start.offset() < endOffset);
-}
+    /** Considers at least the records that an origin had at {@code nanoTime}, or that a copy is known to have. */
+    Optional<Boolean> hasRecordsFrom(TopicPartition partition, OriginPosition position, long nanoTime) {
+        if (scope.isOrigin(partition)) {
+            long endOffset = offsets.findLogEnd(partition, nanoTime);
+            return Optional.ofNullable(offsets.toLocal(partition, position))
+                    .filter(start -> endOffset >= 0)
+                    .map(start -> start.offset() < endOffset);
+        }
         Optional<ConvertedCommit> end = convertCopyEnd(partition);
         return convertPosition(partition, position)
                 .flatMap(start -> end.map(last ->
@@ -36,7 +38,7 @@ return Optional.ofNullable(offsets.toLocal(partition, position)).filter(start ->
 
     private Optional<ConvertedCommit> convertCopyEnd(TopicPartition partition) {
         // A position after all epochs is clamped to the known end without a lookup.
-return Optional.ofNullable(scope.topics().get(partition.topic()))
+        return Optional.ofNullable(scope.topics().get(partition.topic()))
                 .flatMap(topic -> convertPosition(
                         partition, new OriginPosition(topic.originId(), Integer.MAX_VALUE, Long.MAX_VALUE / 2)));
     }

@@ -20,70 +20,103 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Finds the topics that a group reads at this site, or read before it stopped, and would not read at another. */
 final class SubscriptionInspector {
-private final MirrorScope scope;
-private final GroupState group;
-/** The subscribed topics or, without members, those whose current commit was made here. */
-private final Set<String> currentTopics;
-private final Set<String> lastSubscription;
-private final Set<String> expressions;
-private final Map<String, Set<String>> committingSitesByTopic = new HashMap<>();
+    private final MirrorScope scope;
+    private final GroupState group;
+    /** The subscribed topics or, without members, those whose current commit was made here. */
+    private final Set<String> currentTopics;
 
-SubscriptionInspector(MirrorScope scope, GroupState group) {
-this.scope = scope;
-this.group = group;
-currentTopics = new TreeSet<>(group.getSubscribedTopics());
-lastSubscription = new HashSet<>(group.getTopicsToSeed());
-expressions = new HashSet<>(group.getPatterns());
-for (PositionState position : group.positions.values()) {
-if (group.getSubscribedTopics().isEmpty() && position.hasOwnCommit() && position.getSource().equals(scope.site())) { currentTopics.add(position.partition.topic()); }
-position.getCheckpoints().forEach(checkpoint -> addCheckpoint(position, checkpoint));
-}
-}
+    private final Set<String> lastSubscription;
+    private final Set<String> expressions;
+    private final Map<String, Set<String>> committingSitesByTopic = new HashMap<>();
 
-void describeMove(String target, GroupSummary.Builder summary) {
-List<Pattern> patterns = compilePatterns();
-for (String topic : currentTopics) {
-OriginPartition origin = scope.findExportedOrigin(new TopicPartition(topic, 0), target);
-if (origin == null) { continue; }
-String targetName = origin.toLocalPartition(target).topic();
-if (currentTopics.contains(targetName) || lastSubscription.contains(targetName) || patterns.stream().anyMatch(pattern -> pattern.matches(targetName))) { continue; }
-// A classic consumer reveals only what its pattern matches here, which must be all origins of the topic.
-List<String> otherOrigins = scope.findNamesakes(topic).stream().filter(name -> !name.equals(topic)).toList();
-boolean readsAllOrigins = otherOrigins.stream().allMatch(name -> readsBothTopics(topic, name));
-if (!patterns.isEmpty() || (lastSubscription.contains(topic) && !readsAllOrigins)) { summary.addMissedTopics(targetName);
-} else if (otherOrigins.isEmpty() || !readsAllOrigins) { summary.addUnverifiedTopics(targetName); }
-}
-if (!currentTopics.isEmpty() && group.positions.values().stream().filter(PositionState::hasOwnCommit).map(position -> position.partition)
- .anyMatch(partition -> scope.findExportedOrigin(partition, target) == null && (group.getTopicsToSeed().isEmpty() || lastSubscription.contains(partition.topic())))) {
-summary.setPartlyMirrored(true);
-}
-}
+    SubscriptionInspector(MirrorScope scope, GroupState group) {
+        this.scope = scope;
+        this.group = group;
+        currentTopics = new TreeSet<>(group.getSubscribedTopics());
+        lastSubscription = new HashSet<>(group.getTopicsToSeed());
+        expressions = new HashSet<>(group.getPatterns());
+        for (PositionState position : group.positions.values()) {
+            if (group.getSubscribedTopics().isEmpty()
+                    && position.hasOwnCommit()
+                    && position.getSource().equals(scope.site())) {
+                currentTopics.add(position.partition.topic());
+            }
+            position.getCheckpoints().forEach(checkpoint -> addCheckpoint(position, checkpoint));
+        }
+    }
 
-/** A stopped group's subscription may predate {@code otherTopic}; another site's commits then show the pattern. */
-private boolean readsBothTopics(String topic, String otherTopic) {
-return lastSubscription.contains(otherTopic) || (group.getSubscribedTopics().isEmpty() && !Collections.disjoint(
-committingSitesByTopic.getOrDefault(topic, Set.of()), committingSitesByTopic.getOrDefault(otherTopic, Set.of())));
-}
+    void describeMove(String target, GroupSummary.Builder summary) {
+        List<Pattern> patterns = compilePatterns();
+        for (String topic : currentTopics) {
+            OriginPartition origin = scope.findExportedOrigin(new TopicPartition(topic, 0), target);
+            if (origin == null) {
+                continue;
+            }
+            String targetName = origin.toLocalPartition(target).topic();
+            if (currentTopics.contains(targetName)
+                    || lastSubscription.contains(targetName)
+                    || patterns.stream().anyMatch(pattern -> pattern.matches(targetName))) {
+                continue;
+            }
+            // A classic consumer reveals only what its pattern matches here, which must be all origins of the topic.
+            List<String> otherOrigins = scope.findNamesakes(topic).stream()
+                    .filter(name -> !name.equals(topic))
+                    .toList();
+            boolean readsAllOrigins = otherOrigins.stream().allMatch(name -> readsBothTopics(topic, name));
+            if (!patterns.isEmpty() || (lastSubscription.contains(topic) && !readsAllOrigins)) {
+                summary.addMissedTopics(targetName);
+            } else if (otherOrigins.isEmpty() || !readsAllOrigins) {
+                summary.addUnverifiedTopics(targetName);
+            }
+        }
+        if (!currentTopics.isEmpty()
+                && group.positions.values().stream()
+                        .filter(PositionState::hasOwnCommit)
+                        .map(position -> position.partition)
+                        .anyMatch(partition -> scope.findExportedOrigin(partition, target) == null
+                                && (group.getTopicsToSeed().isEmpty()
+                                        || lastSubscription.contains(partition.topic())))) {
+            summary.setPartlyMirrored(true);
+        }
+    }
 
-private void addCheckpoint(PositionState position, Checkpoint checkpoint) {
-String topic = position.partition.topic();
-CheckpointVersion version = checkpoint.version();
-if (!checkpoint.getSite().equals(scope.site())) {
-if (version.kind() == CheckpointVersion.Kind.COMMIT) { committingSitesByTopic.computeIfAbsent(topic, unused -> new HashSet<>()).add(checkpoint.getSite()); }
-} else if (group.getTopicsToSeed().isEmpty()) {
-// An empty group's subscription is not stored, so after a takeover it is derived from the checkpoints.
-List<String> commitPatterns = version.details().patterns();
-if (commitPatterns != null) {
-lastSubscription.add(topic);
-expressions.addAll(commitPatterns);
-} else if (version.kind() == CheckpointVersion.Kind.SEED && position.getCommittedOffset() == PositionState.NO_OFFSET) { lastSubscription.add(topic); }
-}
-}
+    /** A stopped group's subscription may predate {@code otherTopic}; another site's commits then show the pattern. */
+    private boolean readsBothTopics(String topic, String otherTopic) {
+        return lastSubscription.contains(otherTopic)
+                || (group.getSubscribedTopics().isEmpty()
+                        && !Collections.disjoint(
+                                committingSitesByTopic.getOrDefault(topic, Set.of()),
+                                committingSitesByTopic.getOrDefault(otherTopic, Set.of())));
+    }
 
-private List<Pattern> compilePatterns() {
-try { return expressions.stream().map(Pattern::compile).toList(); } catch (PatternSyntaxException e) {
-// Brokers use the same library and reject such a subscription.
-return List.of();
-}
-}
+    private void addCheckpoint(PositionState position, Checkpoint checkpoint) {
+        String topic = position.partition.topic();
+        CheckpointVersion version = checkpoint.version();
+        if (!checkpoint.getSite().equals(scope.site())) {
+            if (version.kind() == CheckpointVersion.Kind.COMMIT) {
+                committingSitesByTopic
+                        .computeIfAbsent(topic, unused -> new HashSet<>())
+                        .add(checkpoint.getSite());
+            }
+        } else if (group.getTopicsToSeed().isEmpty()) {
+            // An empty group's subscription is not stored, so after a takeover it is derived from the checkpoints.
+            List<String> commitPatterns = version.details().patterns();
+            if (commitPatterns != null) {
+                lastSubscription.add(topic);
+                expressions.addAll(commitPatterns);
+            } else if (version.kind() == CheckpointVersion.Kind.SEED
+                    && position.getCommittedOffset() == PositionState.NO_OFFSET) {
+                lastSubscription.add(topic);
+            }
+        }
+    }
+
+    private List<Pattern> compilePatterns() {
+        try {
+            return expressions.stream().map(Pattern::compile).toList();
+        } catch (PatternSyntaxException e) {
+            // Brokers use the same library and reject such a subscription.
+            return List.of();
+        }
+    }
 }

@@ -238,28 +238,28 @@ class FailoverScenarioTest {
         assertThat(assessGroup("north").state()).isEqualTo(State.READY);
     }
 
-@Test
-void refusesAStoppedConsumerOfThePlainTopicAfterATakeover() {
-north.coordinator.setSubscribedTopics("audit", List.of("orders"));
-north.commitPosition("audit", "north", 50);
-mesh.advanceSeconds(3);
-north.leaveGroup("audit");
-mesh.advanceSeconds(70);
-north.killWorkers();
-north.startWorkers();
+    @Test
+    void refusesAStoppedConsumerOfThePlainTopicAfterATakeover() {
+        north.coordinator.setSubscribedTopics("audit", List.of("orders"));
+        north.commitPosition("audit", "north", 50);
+        mesh.advanceSeconds(3);
+        north.leaveGroup("audit");
+        mesh.advanceSeconds(70);
+        north.killWorkers();
+        north.startWorkers();
 
-FailoverReport.Group group = stopAndAssessGroup();
-assertThat(group.group()).isEqualTo("audit");
-assertThat(group.state()).isEqualTo(State.WOULD_SKIP);
-}
+        FailoverReport.Group group = stopAndAssessGroup();
+        assertThat(group.group()).isEqualTo("audit");
+        assertThat(group.state()).isEqualTo(State.WOULD_SKIP);
+    }
 
-@Test
-void refusesAnOffsetThatRetentionHasJustPassed() {
-assertThat(stopAndAssessGroup().state()).isEqualTo(State.READY);
-east.startOffset = 300;
+    @Test
+    void refusesAnOffsetThatRetentionHasJustPassed() {
+        assertThat(stopAndAssessGroup().state()).isEqualTo(State.READY);
+        east.startOffset = 300;
 
-assertThat(assessGroup(null).state()).isEqualTo(State.WOULD_SKIP);
-}
+        assertThat(assessGroup(null).state()).isEqualTo(State.WOULD_SKIP);
+    }
 
     @Test
     void ignoresActivityAtSitesOtherThanTheNamedSource() {

@@ -73,16 +73,16 @@ final class SimulatedSite extends AbstractSite {
         }
 
         @Override
-public long findLogStart(TopicPartition partition) {
-return Math.min(startOffset + getShift(getOrigin(partition)), findLogEnd(partition, 0));
-}
+        public long findLogStart(TopicPartition partition) {
+            return Math.min(startOffset + getShift(getOrigin(partition)), findLogEnd(partition, 0));
+        }
 
-@Override
-public long findLogEnd(TopicPartition partition, long nanoTime) {
-return getEndOffset(getOrigin(partition)) + getShift(getOrigin(partition));
-}
+        @Override
+        public long findLogEnd(TopicPartition partition, long nanoTime) {
+            return getEndOffset(getOrigin(partition)) + getShift(getOrigin(partition));
+        }
 
-@Override
+        @Override
         public void setChangeListener(ChangeListener listener) {
             changeListener = listener;
         }

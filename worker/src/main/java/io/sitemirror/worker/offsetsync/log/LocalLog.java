@@ -51,7 +51,8 @@ public final class LocalLog {
     private long endLookupNanos;
     private boolean startLookupPending;
     private boolean endLookupPending;
-private boolean endLookedUp;
+    private boolean endLookedUp;
+    private boolean endRequested;
 
     /** {@code endLookupDelay} is the time for which queries are collected before the log end is looked up. */
     public LocalLog(PartitionReader reader, LeaderEpochs leaderEpochs, Duration endLookupDelay, Listener listener) {
@@ -97,7 +98,7 @@ private boolean endLookedUp;
         awaitedOffsets.clear();
         startOffset = PENDING;
         endOffset = 0;
-endLookedUp = false;
+        endLookedUp = false;
         startLookupPending = false;
         endLookupPending = false;
         refreshStartOffset();
@@ -170,12 +171,15 @@ endLookedUp = false;
         return PENDING;
     }
 
-/** Returns the log end at {@code nanoTime} or later, or {@link #PENDING}. */
-public long findEndSince(long nanoTime) {
-if (endLookedUp && endLookupNanos - nanoTime >= 0) { return endOffset; }
-scheduleEndLookup();
-return PENDING;
-}
+    /** Returns the log end at {@code nanoTime} or later, or {@link #PENDING}. */
+    public long findEndSince(long nanoTime) {
+        if (endLookedUp && endLookupNanos - nanoTime >= 0) {
+            return endOffset;
+        }
+        endRequested = true;
+        scheduleEndLookup();
+        return PENDING;
+    }
 
     /** Records that the log extends at least to {@code offset}. */
     public void advanceEndOffset(long offset) {
@@ -210,15 +214,16 @@ return PENDING;
 
     private void lookUpEnd() {
         expireAwaitedOffsets();
-        if (awaitedOffsets.isEmpty()) {
+        if (awaitedOffsets.isEmpty() && !endRequested) {
             endLookupPending = false;
             return;
         }
+        endRequested = false;
         long requestNanos = reader.getNanoTime();
         reader.lookUpEpochEnd(leaderEpoch, end -> {
             endLookupPending = false;
             endLookupNanos = requestNanos;
-endLookedUp = true;
+            endLookedUp = true;
             advanceEndOffset(end.offset());
             expireAwaitedOffsets();
             if (awaitedOffsets.values().longStream().anyMatch(queryNanos -> queryNanos - requestNanos < 0)) {

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.offsetsync.translation;
 
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.fetch.LogReader;
@@ -9,6 +8,7 @@ import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
@@ -143,18 +143,20 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-public long findLogStart(TopicPartition partition) {
-PartitionTranslator translator = getTranslator(partition);
-return translator == null ? LocalLog.PENDING : translator.log.getStartOffset();
-}
+    public long findLogStart(TopicPartition partition) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? LocalLog.PENDING : translator.log.getStartOffset();
+    }
 
-@Override
-public long findLogEnd(TopicPartition partition, long nanoTime) {
-PartitionTranslator translator = getTranslator(partition);
-return translator == null || !translator.log.isLoaded() ? LocalLog.PENDING : translator.log.findEndSince(nanoTime);
-}
+    @Override
+    public long findLogEnd(TopicPartition partition, long nanoTime) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null || !translator.log.isLoaded()
+                ? LocalLog.PENDING
+                : translator.log.findEndSince(nanoTime);
+    }
 
-@Override
+    @Override
     public void setChangeListener(ChangeListener listener) {
         changeListener = listener;
     }

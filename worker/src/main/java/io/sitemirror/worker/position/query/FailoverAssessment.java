@@ -126,13 +126,15 @@ public record FailoverAssessment(
         if (resolvedGroups.contains(local.getGroup())) {
             return FailoverReport.State.CONFLICT_RESOLVED;
         }
-        if (!reachable) {
-            return FailoverReport.State.SOURCE_UNREACHABLE;
-        }
         if (hasPositions(local, TranslationState.DIVERGED) || local.getGapAhead()) {
             return FailoverReport.State.DIVERGED;
         }
-if (local.getInexact()) { return FailoverReport.State.INEXACT; }
+        if (!reachable) {
+            return FailoverReport.State.SOURCE_UNREACHABLE;
+        }
+        if (local.getInexact()) {
+            return FailoverReport.State.INEXACT;
+        }
         return hasInexactSeeds(local, remotes) ? FailoverReport.State.SEEDED : FailoverReport.State.READY;
     }
 
@@ -150,8 +152,11 @@ if (local.getInexact()) { return FailoverReport.State.INEXACT; }
                 || state == FailoverReport.State.STATEFUL_STREAMS
                 || state == FailoverReport.State.CONFLICT_RESOLVED
                 || state == FailoverReport.State.PARTLY_MIRRORED
-                || local.getGapAhead() || local.getBelowLogStart() || local.getLookupPending()
+                || local.getGapAhead()
+                || local.getBelowLogStart()
+                || local.getLookupPending()
                 || missesTopics(remotes)
+                || remotes.stream().anyMatch(remote -> remote.getUnverifiedTopicsCount() > 0)
                 || local.getPositionCountsCount() == 0
                 || local.getWithheldPositionCount() > 0
                 || hasPositions(
@@ -170,7 +175,8 @@ if (local.getInexact()) { return FailoverReport.State.INEXACT; }
                         || state == FailoverReport.State.COPY_BEHIND
                         || state == FailoverReport.State.WOULD_SKIP)
                 && local.getWithheldPositionCount() == 0
-                && !local.getInexact() && !hasInexactSeeds(local, remotes)
+                && !local.getInexact()
+                && !hasInexactSeeds(local, remotes)
                 && !hasPositions(local, TranslationState.DIVERGED, TranslationState.REJECTED)
                 && remotes.stream().allMatch(remote -> isTranslated(remote, local));
     }

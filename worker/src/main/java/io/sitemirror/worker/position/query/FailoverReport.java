@@ -31,12 +31,12 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
         PARTLY_MIRRORED,
         /** The command chose one of a conflict's positions, so the move may skip or repeat records. */
         CONFLICT_RESOLVED,
-        /** The group can start at the target, and repeats what it processed after the last checkpoint. */
-        SOURCE_UNREACHABLE,
         /** The sites hold different records of a partition, so the move may skip or repeat records. */
         DIVERGED,
-/** A checkpoint may precede the commit that it was converted from, so the move may repeat records. */
-INEXACT,
+        /** The group can start at the target, and repeats what it processed after the last checkpoint. */
+        SOURCE_UNREACHABLE,
+        /** A checkpoint may precede the commit that it was converted from, so the move may repeat records. */
+        INEXACT,
         /** A partition without a commit starts at its seed, which may precede the group's start at the source. */
         SEEDED,
         /** The group can start at the target with no skip and no repeat. */
@@ -92,8 +92,9 @@ INEXACT,
                 ? List.of("No mirrored group matches the pattern.")
                 : groups.stream()
                         .filter(group -> group.state() != State.READY
-                                && group.state() != State.SEEDED && group.state() != State.INEXACT
-                                && (group.state() != State.SOURCE_UNREACHABLE || group.skippedRecordCount() == null))
+                                && group.state() != State.SEEDED
+                                && group.state() != State.INEXACT
+                                && group.state() != State.SOURCE_UNREACHABLE)
                         .map(group -> "Group " + group.group() + " is in state " + group.state() + ".")
                         .toList();
     }
