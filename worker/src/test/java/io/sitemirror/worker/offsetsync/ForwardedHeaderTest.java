@@ -8,6 +8,8 @@ import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -54,5 +56,35 @@ class ForwardedHeaderTest extends SyncScenario {
             assertThat(toOrigin(copyOffset + 1, -1)).isEqualTo(createPosition(112 + index));
             assertThat(toLocal(111 + index).offset()).isBetween(copyOffset - 1, copyOffset);
         }
+    }
+
+    /** The application publishes a record of the copy again, as a retry does, so its header fits the mapped offsets. */
+    @ParameterizedTest
+    @CsvSource({"-6, 0, false", "6, 0, false", "-6, 1, false", "-6, 0, true", "6, 1, true"})
+    void skipsNothingIfAReadStartsAtAForeignRecord(int distance, short foreignEpoch, boolean followsMarker) {
+        ProducerIdentity producer = SimulatedSyncSite.SINK_PRODUCER;
+        Map<Long, Long> copyOffsets = new TreeMap<>();
+        for (long originOffset = 112; copyOffsets.size() < FOREIGN_RECORD_COUNT; originOffset += 2) {
+            if (followsMarker) {
+                copy.appendMarker(SimulatedSyncSite.PRODUCER, false);
+            }
+            OriginHeader forwarded = new OriginHeader(origin.getTopicId(), 0, originOffset + distance);
+            Header[] headers = {new RecordHeader(OriginHeader.KEY, forwarded.encode())};
+            copy.appendRecords(
+                    new ProducerIdentity("", 77, foreignEpoch), List.of(new LogRecord(0, 0, null, null, headers)));
+            copyOffsets.put(originOffset, copy.getEndOffset());
+            copyRecords(originOffset, originOffset + 1);
+            recorder.recordLastRecord(
+                    copy.getEndOffset() - 1,
+                    producer.producerId(),
+                    producer.epoch(),
+                    new RecordFingerprint(new OriginHeader(origin.getTopicId(), 0, originOffset), 0, 0));
+        }
+        site.advanceSeconds(2);
+
+        copyOffsets.forEach((originOffset, copyOffset) -> {
+            assertThat(toLocal(originOffset).offset()).isBetween(copyOffset - (followsMarker ? 2 : 1), copyOffset);
+            assertThat(toOrigin(copyOffset, -1).offset()).isBetween(originOffset - 2, originOffset);
+        });
     }
 }

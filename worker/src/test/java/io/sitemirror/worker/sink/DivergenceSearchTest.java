@@ -1,5 +1,10 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.header.Header;
+import io.sitemirror.client.OriginHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.feed.OriginRecord;
@@ -16,6 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The copy must hold each record that was in the origin's log while the sink ran, once and in that order. */
 class DivergenceSearchTest {
+    private static final ProducerIdentity FOREIGN_PRODUCER = new ProducerIdentity("", 999_999, (short) 0);
+
     private final SinkFixture fixture = new SinkFixture(new Random(1), 1, 1);
     private final Set<ByteBuffer> expectedValues = new LinkedHashSet<>();
     private int valueCount;
@@ -140,6 +147,28 @@ class DivergenceSearchTest {
         copyWithNewWorker();
     }
 
+    /** A forwarded header of a common record would end the search too late, and that of a lost record too early. */
+    @ParameterizedTest
+    @CsvSource({"3, 0, 4", "3, 0, 5", "4, 35, 4", "4, 35, 5"})
+    void ignoresForeignRecordsWithForwardedHeaders(int forwardedEpoch, long forwardedOffset, int newEpoch) {
+        OriginHeader forwarded = new OriginHeader(fixture.origin.getTopicId(), forwardedEpoch, forwardedOffset);
+        Header[] headers = {new RecordHeader(OriginHeader.KEY, forwarded.encode())};
+        fixture.startOwner();
+        for (int index = 0; index < 12; index++) {
+            if (index == 6) {
+                fixture.origin.replaceLog(0, fixture.origin.getRecords(0), 4);
+            }
+            appendRecords(3);
+            fixture.advanceMillis(3_000);
+            fixture.getLog(0).appendRecords(FOREIGN_PRODUCER, List.of(new LogRecord(0, 1, null, null, headers)));
+        }
+        copyWithNewWorker();
+
+        fixture.origin.replaceLog(0, List.copyOf(fixture.origin.getRecords(0).subList(0, 18)), newEpoch);
+        appendRecords(30);
+        copyWithNewWorker();
+    }
+
     private void appendRecords(int count) {
         for (int index = 0; index < count; index++) {
             fixture.origin.appendRecord(
@@ -155,7 +184,7 @@ class DivergenceSearchTest {
         fixture.startOwner();
         fixture.advanceMillis(20_000);
         assertThat(fixture.getLog(0).getRecordHistory())
-                .filteredOn(record -> record.headers().length > 0)
+                .filteredOn(record -> record.headers().length > 0 && record.value() != null)
                 .extracting(record -> record.value().getInt(record.value().position()))
                 .containsExactlyElementsOf(
                         expectedValues.stream().map(value -> value.getInt(0)).toList());

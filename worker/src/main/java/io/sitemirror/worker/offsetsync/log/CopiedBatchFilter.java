@@ -1,5 +1,7 @@
 package io.sitemirror.worker.offsetsync.log;
 
+import java.util.Objects;
+import java.util.List;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
@@ -13,17 +15,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Separates a sink's batches from those of an application that forwards origin headers. Batches are added in log order.
  *
- * <p>A sink changes its producer ID only after a marker. Where that does not decide, the header must be plausible.
+ * <p>A sink changes its producer ID only after a marker. If no earlier entry identifies it, a {@link
+ * ProducerSelection} of the following batches does, and the header must be plausible.
  */
 public final class CopiedBatchFilter {
     private static final long UNKNOWN_PRODUCER_ID = -1;
 
-    private final Set<Long> markerProducerIds = new HashSet<>();
+    private final Set<Long> knownProducerIds = new HashSet<>();
     private final BiPredicate<Long, OriginHeader> isPlausible;
     private final long copiedEndOffset;
     private long sinkProducerId = UNKNOWN_PRODUCER_ID;
     private boolean producerMayChange = true;
     private long nextOffset;
+    private @Nullable ProducerSelection selection;
 
     /** Creates a filter for a scan that starts anywhere. {@code isPlausible} tests a copy offset and its header. */
     public CopiedBatchFilter(BiPredicate<Long, OriginHeader> isPlausible) {
@@ -45,20 +49,45 @@ public final class CopiedBatchFilter {
         }
     }
 
-    /** Adds the next batch, and returns whether it has copied records. */
+    /** Records that a sink has used {@code producerId} anywhere in the copy. */
+    public void addSinkProducerId(long producerId) {
+        knownProducerIds.add(producerId);
+    }
+
+    /**
+     * Examines the batches from the next one on. Returns false if {@link #acceptBatch} should wait until {@link
+     * #continueLookAhead} has received those after {@code batches}.
+     */
+    public boolean startLookAhead(List<LogBatch> batches) {
+        LogBatch batch = batches.get(0);
+        if (selection != null && selection.getStartOffset() == batch.baseOffset()) {
+            return true;
+        }
+        if (batch.isMarker() || batch.baseOffset() != nextOffset) {
+            producerMayChange = true;
+            selection = null;
+        }
+        if (selection != null || !producerMayChange || isIdentified(batch) || !hasPlausibleHeader(batch)) {
+            return true;
+        }
+        selection = new ProducerSelection(batch.baseOffset(), this::isIdentified, this::hasPlausibleHeader);
+        return selection.addBatches(batches);
+    }
+
+    /** Returns whether {@code batches} complete the look-ahead. */
+    boolean continueLookAhead(List<LogBatch> batches) {
+        return Objects.requireNonNull(selection).addBatches(batches);
+    }
+
+    /** Adds the next batch after {@link #startLookAhead}, and returns whether it has copied records. */
     public boolean acceptBatch(LogBatch batch) {
-        producerMayChange |= batch.isMarker() || batch.baseOffset() != nextOffset;
         nextOffset = batch.lastOffset() + 1;
         if (batch.isMarker()) {
-            markerProducerIds.add(batch.producerId());
+            knownProducerIds.add(batch.producerId());
         }
-        if (batch.kind() != LogBatch.Kind.NON_TRANSACTIONAL || batch.producerId() < 0) {
-            return false;
-        }
-        boolean identified = batch.producerId() == sinkProducerId
-                || markerProducerIds.contains(batch.producerId())
-                || nextOffset == copiedEndOffset;
-        if (!identified && !(producerMayChange && hasPlausibleHeader(batch))) {
+        boolean identified = isIdentified(batch);
+        boolean selected = producerMayChange && selection != null && selection.getProducerId() == batch.producerId();
+        if (!identified && !(selected && hasPlausibleHeader(batch))) {
             return false;
         }
         // A primary ID starts at epoch 1, and an idempotent application at 0.
@@ -69,7 +98,21 @@ public final class CopiedBatchFilter {
         return true;
     }
 
+    private static boolean isIdempotent(LogBatch batch) {
+        return batch.kind() == LogBatch.Kind.NON_TRANSACTIONAL && batch.producerId() >= 0;
+    }
+
+    private boolean isIdentified(LogBatch batch) {
+        return isIdempotent(batch)
+                && (batch.producerId() == sinkProducerId
+                        || knownProducerIds.contains(batch.producerId())
+                        || batch.lastOffset() + 1 == copiedEndOffset);
+    }
+
     private boolean hasPlausibleHeader(LogBatch batch) {
+        if (!isIdempotent(batch)) {
+            return false;
+        }
         try (RecordIterator records = batch.openValidRecords()) {
             LogRecord record = records.readNext();
             return record != null

@@ -106,9 +106,7 @@ public final class PartitionReader {
     /** Scans the headers of the batches that {@code filter} accepts. */
     public void scanHeaders(
             long startOffset, long endOffset, int maxLeaderEpoch, CopiedBatchFilter filter, HeaderListener listener) {
-        HeaderScan scan = new HeaderScan(endOffset, maxLeaderEpoch, filter, listener);
-        scan.register(
-                reader.openCursor(partition, LogPosition.ofOffset(startOffset), IsolationLevel.READ_UNCOMMITTED, scan));
+        new HeaderScan(endOffset, maxLeaderEpoch, filter, listener).openCursor(startOffset);
     }
 
     /** Cancels all pending operations. New ones may be started afterwards. */
@@ -159,6 +157,10 @@ public final class PartitionReader {
         private final CopiedBatchFilter filter;
         private final HeaderListener listener;
         private long endOffset;
+        /** Where the cursor started, or during a look-ahead where the scan continues. */
+        private long resumeOffset;
+
+        private boolean lookingAhead;
 
         HeaderScan(long endOffset, int maxLeaderEpoch, CopiedBatchFilter filter, HeaderListener listener) {
             this.filter = filter;
@@ -167,14 +169,35 @@ public final class PartitionReader {
             this.listener = listener;
         }
 
+        void openCursor(long offset) {
+            resumeOffset = offset;
+            register(reader.openCursor(partition, LogPosition.ofOffset(offset), IsolationLevel.READ_UNCOMMITTED, this));
+        }
+
         @Override
         public void onChunk(LogChunk chunk) {
-            for (LogBatch batch : chunk.batches()) {
+            long nextOffset = chunk.nextPosition().offset();
+            boolean atLogEnd = nextOffset >= chunk.highWatermark();
+            if (lookingAhead) {
+                if (filter.continueLookAhead(chunk.batches()) || atLogEnd) {
+                    lookingAhead = false;
+                    finish();
+                    openCursor(resumeOffset);
+                }
+                return;
+            }
+            for (int index = 0; index < chunk.batches().size(); index++) {
+                LogBatch batch = chunk.batches().get(index);
                 if (batch.baseOffset() >= endOffset) {
                     break;
                 }
                 if (batch.leaderEpoch() > maxLeaderEpoch) {
                     abort();
+                    return;
+                }
+                if (!filter.startLookAhead(chunk.batches().subList(index, chunk.batches().size())) && !atLogEnd) {
+                    lookingAhead = true;
+                    resumeOffset = Math.max(resumeOffset, batch.baseOffset());
                     return;
                 }
                 if (batch.isMarker()) {
@@ -184,11 +207,10 @@ public final class PartitionReader {
                     deliverHeaders(batch);
                 }
             }
-            long nextOffset = chunk.nextPosition().offset();
             if (nextOffset >= endOffset || !listener.shouldFetch(nextOffset)) {
                 finish();
                 listener.onComplete(Math.min(nextOffset, endOffset));
-            } else if (nextOffset >= chunk.highWatermark()) {
+            } else if (atLogEnd) {
                 abort();
             }
         }

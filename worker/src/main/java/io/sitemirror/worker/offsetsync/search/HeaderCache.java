@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync.search;
 
+import io.sitemirror.worker.offsetsync.map.LastRecord;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.offsetsync.log.CopiedBatchFilter;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
@@ -85,12 +86,13 @@ public final class HeaderCache {
         OffsetRange next = Objects.requireNonNull(split.next());
         int margin = budget.maxWindowRangeCount / 8;
         long startOffset = Math.max(split.getUnmappedStartOffset(log.getStartOffset()), probeOffset - margin);
-        reader.scanHeaders(
-                startOffset,
-                next.emptyFromOffset(),
-                log.getLeaderEpoch(),
-                new CopiedBatchFilter(map::mayContainRecord),
-                new WindowLoader(startOffset, probeOffset + margin, next, onFinished));
+        WindowLoader loader = new WindowLoader(startOffset, probeOffset + margin, next, map, onFinished);
+        CopiedBatchFilter filter = new CopiedBatchFilter(loader::mayBeNextRecord);
+        LastRecord lastRecord = map.progress().lastRecord();
+        if (lastRecord != null) {
+            filter.addSinkProducerId(lastRecord.producerId());
+        }
+        reader.scanHeaders(startOffset, next.emptyFromOffset(), log.getLeaderEpoch(), filter, loader);
     }
 
     /** Returns a view of the ranges that start from {@code first} up to and including {@code last}. */
@@ -104,17 +106,34 @@ public final class HeaderCache {
         private final RangeAccumulator accumulator;
         private final long minEndOffset;
         private final OffsetRange next;
+        private final OffsetMap map;
         private final Runnable onFinished;
+        private long lastCopyOffset;
+        private long lastOriginOffset = -1;
 
-        WindowLoader(long startOffset, long minEndOffset, OffsetRange next, Runnable onFinished) {
+        WindowLoader(long startOffset, long minEndOffset, OffsetRange next, OffsetMap map, Runnable onFinished) {
             this.accumulator = new RangeAccumulator(List.of(), startOffset, budget.maxWindowRangeCount);
             this.minEndOffset = minEndOffset;
             this.next = next;
+            this.map = map;
             this.onFinished = onFinished;
+        }
+
+        /** Origin offsets increase within a segment, whereas a record that is published again repeats an earlier one. */
+        boolean mayBeNextRecord(long copyOffset, OriginHeader header) {
+            if (header.offset() <= lastOriginOffset) {
+                int segmentIndex = map.findSegmentIndex(copyOffset);
+                if (segmentIndex >= 0 && segmentIndex == map.findSegmentIndex(lastCopyOffset)) {
+                    return false;
+                }
+            }
+            return map.mayContainRecord(copyOffset, header);
         }
 
         @Override
         public boolean onHeader(long copyOffset, OriginHeader header) {
+            lastCopyOffset = copyOffset;
+            lastOriginOffset = header.offset();
             accumulator.addRecord(copyOffset, header.leaderEpoch(), header.offset());
             return accumulator.getRangeCount() < budget.maxWindowRangeCount;
         }

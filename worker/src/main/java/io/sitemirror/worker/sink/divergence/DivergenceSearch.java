@@ -90,7 +90,9 @@ final class DivergenceSearch implements LogListener, Cancellable {
     @Override
     public void onChunk(LogChunk chunk) {
         CopiedBatchFilter filter = new CopiedBatchFilter(scope.mayBeCopied());
-        for (LogBatch batch : chunk.batches()) {
+        for (int index = 0; index < chunk.batches().size(); index++) {
+            LogBatch batch = chunk.batches().get(index);
+            filter.startLookAhead(chunk.batches().subList(index, chunk.batches().size()));
             if (!filter.acceptBatch(batch)) {
                 continue;
             }
