@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.feed.OriginRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
@@ -99,21 +100,29 @@ class TakeoverValidationTest {
         long storedEndOffset = log.getEndOffset();
         fixture.syncs.storesTail = () -> false;
         copyAndCrash(2, backfill);
-        List<Long> readOffsets = new ArrayList<>();
-        fixture.readerDecorator = reader -> new ForwardingLogReader(reader) {
-            @Override
-            public LogCursor openCursor(
-                    TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
-                readOffsets.add(position.offset());
-                return super.openCursor(partition, position, isolation, listener);
-            }
-        };
+        List<Long> readOffsets = recordReadOffsets();
 
         copyAndCrash(1, backfill);
 
         assertThat(readOffsets).startsWith(storedEndOffset).isSorted();
         fixture.assertCopiesComplete();
         assertThat(fixture.problems.getProblems()).isEmpty();
+    }
+
+    @Test
+    void searchesNoMarkerOfAForeignProducerThatFollowsAClaim() {
+        copyAndCrash(30, false);
+        long storedEndOffset = log.getEndOffset();
+        log.appendMarker(new ProducerIdentity("", 888_888, (short) 0), false);
+        appendRecord(new ProducerIdentity("", 999_999, (short) 0), 0, 500);
+        List<Long> readOffsets = recordReadOffsets();
+
+        copyAndCrash(1, false);
+
+        assertThat(readOffsets).startsWith(storedEndOffset).isSorted();
+        assertThat(getCopiedOffsets())
+                .filteredOn(offset -> offset != 500)
+                .isEqualTo(fixture.origin.getRecords(0).stream().map(OriginRecord::offset).toList());
     }
 
     @Test
@@ -192,6 +201,20 @@ class TakeoverValidationTest {
 
         assertThat(log.getEndOffset()).isZero();
         assertOnlyProblem(PartitionProblems.BLOCKED);
+    }
+
+    /** Returns the list that receives the start offset of each read of later workers. */
+    private List<Long> recordReadOffsets() {
+        List<Long> readOffsets = new ArrayList<>();
+        fixture.readerDecorator = reader -> new ForwardingLogReader(reader) {
+            @Override
+            public LogCursor openCursor(
+                    TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
+                readOffsets.add(position.offset());
+                return super.openCursor(partition, position, isolation, listener);
+            }
+        };
+        return readOffsets;
     }
 
     /** Lets a new owner copy {@code recordCount} one-record batches. */

@@ -35,7 +35,7 @@ public final class CopyTailSummary {
     private final Set<Producer> markersInLogOrder = new LinkedHashSet<>();
 
     private final Set<Producer> markersAfterClaim = new HashSet<>();
-    private final Set<Long> claimedProducerIds = new HashSet<>();
+    private final Set<Producer> claimedProducers = new HashSet<>();
     private final Set<Long> foreignProducerIds = new HashSet<>();
     /** The producer IDs of all batches that have origin headers but no valid predecessor. */
     private final Set<Long> rejectedProducerIds = new HashSet<>();
@@ -175,9 +175,16 @@ public final class CopyTailSummary {
         return predecessorUnread;
     }
 
-    /** Returns whether only a marker before the start offset can show if a batch after a claim is a sink's. */
-    boolean hasUnidentifiedClaim() {
-        return !markerProducerIds.containsAll(claimedProducerIds);
+    /**
+     * Returns whether only a marker before the start offset can show if a batch after a claim is a sink's.
+     *
+     * @param activeProducerIds the IDs whose state the leader has. That state tells whether there is such a marker, and
+     *     a producer with neither a marker nor a later epoch than 0 is an application.
+     */
+    boolean hasUnidentifiedClaim(Set<Long> activeProducerIds) {
+        return claimedProducers.stream()
+                .anyMatch(producer -> !markerProducerIds.contains(producer.id())
+                        && (producer.epoch() > 0 || !activeProducerIds.contains(producer.id())));
     }
 
     /** Returns whether a marker of {@code producer} follows the last copied batch. */
@@ -259,7 +266,7 @@ public final class CopyTailSummary {
                 && lastProducer != null
                 && (markerProducerIds.contains(producer.id()) || isLaterOriginRecord(firstHeader));
         if (continuesClaim) {
-            claimedProducerIds.add(producer.id());
+            claimedProducers.add(producer);
         }
         boolean valid = startsClaim
                 || continuesClaim
@@ -292,7 +299,7 @@ public final class CopyTailSummary {
             claimSequences.clear();
             markersInLogOrder.clear();
             markersAfterClaim.clear();
-            claimedProducerIds.clear();
+            claimedProducers.clear();
         }
     }
 

@@ -163,11 +163,12 @@ public final class FenceScan extends LogScan {
     void onLogEnd(LogChunk chunk) {
         boolean hasEarlierEntries =
                 storedEndOffset < 0 && startOffset > Math.max(minStartOffset, chunk.logStartOffset());
-        if (storedEndOffset >= 0 && tail.hasUnidentifiedClaim()) {
+        boolean claimUnidentified = tail.hasUnidentifiedClaim(plan.producerStates().keySet());
+        if (storedEndOffset >= 0 && claimUnidentified) {
             readWindowBefore(storedEndOffset);
         } else if (hasEarlierEntries
                 && (tail.isPredecessorUnread()
-                        || tail.hasUnidentifiedClaim()
+                        || claimUnidentified
                         || (backfillIdsFenced && tail.getCopiedEndOffset() == 0))) {
             window *= WINDOW_GROWTH_FACTOR;
             readWindowBefore(firstBatchOffset);
