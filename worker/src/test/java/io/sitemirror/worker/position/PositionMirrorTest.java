@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One scenario per rule, on the simulated mesh. */
 class PositionMirrorTest extends PositionScenario {
@@ -29,10 +31,11 @@ class PositionMirrorTest extends PositionScenario {
         assertThat(translation.leaderEpoch()).isEqualTo(-1);
     }
 
-    @Test
-    void followsChainedMovesPastTheStaleCommitsOfAReturningSite() {
+    @ParameterizedTest
+    @CsvSource({"110, 130", "900, 900"})
+    void mergesChainedMovesWithTheUnexportedCommitOfAReturningSite(long unexported, long expected) {
         north.joinGroup(GROUP, List.of(ORIGIN));
-        north.commitPosition(GROUP, ORIGIN, 110);
+        north.commitPosition(GROUP, ORIGIN, unexported);
         north.stopSite();
         commitAndWait(east, 120);
         commitAndWait(harbor, 130);
@@ -46,9 +49,9 @@ class PositionMirrorTest extends PositionScenario {
         }
 
         assertThat(north.getStatus("harbor")).allMatch(CheckpointStatus::initialImportComplete);
-        assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(130);
+        assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(expected);
         mesh.advanceSeconds(8);
-        assertPositions(130, 130, 130);
+        assertPositions(expected, expected, expected);
     }
 
     @Test

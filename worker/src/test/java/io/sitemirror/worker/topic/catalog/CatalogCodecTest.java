@@ -42,9 +42,14 @@ class CatalogCodecTest {
             assertThat(CatalogCodec.decodeEntry(CatalogCodec.encodeEntry(entry)))
                     .isEqualTo(entry);
             DecoderFuzzer.fuzzDecoder(
-                    CatalogCodec.encodeEntry(entry),
-                    input ->
-                            assertThat(CatalogCodec.decodeEntry(input).getKey()).matches("(?s)v[12]/.*"));
+                    CatalogCodec.encodeEntry(entry), input -> assertKeyPrefix(CatalogCodec.decodeEntry(input)));
         }
+    }
+
+    /** Workers that know only format version 1 read every key with its prefix, and no other. */
+    private static void assertKeyPrefix(CatalogEntry entry) {
+        boolean needsVersion2 =
+                entry instanceof CatalogEntry.RequiredBatchSize || entry instanceof CatalogEntry.CompactionSuspension;
+        assertThat(entry.getKey()).startsWith(needsVersion2 ? "v2/" : "v1/");
     }
 }
