@@ -1,5 +1,7 @@
 package io.sitemirror.testbed.checker;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -27,6 +29,9 @@ public final class GroupHistory {
     private final String groupId;
     private final List<PartitionHistory> partitions;
     private final PositionHistory[] positions;
+    /** Empty until a position of the group is clamped. */
+    private final Map<PartitionHistory, PositionHistory> positionsByPartition = new HashMap<>();
+
     private final int[] receivedCounts;
     private final AtomicIntegerArray coordinatorReturnsMs;
     private final AtomicIntegerArray nextObservationsMs;
@@ -99,6 +104,18 @@ public final class GroupHistory {
     public void recordCoordinatorReturn(int returnedSite, int nowMs) {
         coordinatorReturnsMs.set(returnedSite, nowMs);
         scheduleObservations(nowMs);
+    }
+
+    /** Records that {@code target} has stored {@code originOffset} as the unclamped position of {@code partition}. */
+    public synchronized void recordUnclampedOffset(int target, PartitionHistory partition, long originOffset, int nowMs) {
+        if (positionsByPartition.isEmpty()) {
+            IntStream.range(0, positions.length)
+                    .forEach(index -> positionsByPartition.put(partitions.get(index), positions[index]));
+        }
+        PositionHistory position = positionsByPartition.get(partition);
+        if (position != null && target != site) {
+            position.recordUnclampedOffset(target, originOffset, getConnectedSinceMs(target), nowMs);
+        }
     }
 
     /** Returns whether the positions at {@code target} should be fetched. */

@@ -92,6 +92,11 @@ public final class HistoryChecker {
         run.preciseAge = true;
     }
 
+    /** Requires {@link GroupHistory#recordUnclampedOffset} for every commit that stays clamped for the bound of P5. */
+    public void enableUnclampedAge() {
+        run.unclampedPositionsRead = true;
+    }
+
     public MeasurementWindow startWindow() {
         return startWindow(null);
     }

@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.checker;
 
+import java.util.stream.IntStream;
 import static io.sitemirror.testbed.checker.HistoryChecker.MAX_CHECKPOINT_AGE_MS;
 import static io.sitemirror.testbed.checker.OutageLog.NEVER;
 
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * commit, the end of the last outage and, for a clamped position, the arrival of the next record at the target. A
  * position is assumed unchanged until the observation that shows the change, so each age is an upper bound. P5
  * applies to the age without the failovers of brokers that had a replica of the position's offsets or data partition.
+ *
+ * <p>If the target stores unclamped positions, each commit must also be stored or translated within the same bound,
+ * whenever its records arrive.
  */
 final class PositionHistory {
     static final int ABSENT = -1;
@@ -47,6 +51,9 @@ final class PositionHistory {
     private final long[] observedOffsets;
     private final int[] observedCounts;
     private final int[] observedSinceMs;
+    /** By site, the highest origin offset that it has stored as the unclamped position. */
+    private final long[] unclampedOffsets;
+
     private int exactSiteMask;
     private int lateClampSiteMask;
     private int highestCount;
@@ -58,6 +65,7 @@ final class PositionHistory {
         observedOffsets = new long[run.sites.size()];
         observedCounts = new int[run.sites.size()];
         observedSinceMs = new int[run.sites.size()];
+        unclampedOffsets = new long[run.sites.size()];
         Arrays.fill(observedOffsets, ABSENT);
         Arrays.fill(observedCounts, ABSENT);
     }
@@ -101,9 +109,15 @@ final class PositionHistory {
         int recordCount = observedCounts[site];
         checkAge(site, Math.min(previousCount, recordCount), connectedSinceMs, nowMs);
         resolveCommits(site, recordCount, connectedSinceMs, nowMs);
+        checkUnclampedAge(site, connectedSinceMs, nowMs);
         if (countExact && (exactSiteMask & (1 << site)) == 0) {
             measureTranslationError(site, recordCount, connectedSinceMs, nowMs);
         }
+    }
+
+    void recordUnclampedOffset(int site, long originOffset, int connectedSinceMs, int nowMs) {
+        checkUnclampedAge(site, connectedSinceMs, nowMs);
+        unclampedOffsets[site] = Math.max(unclampedOffsets[site], originOffset);
     }
 
     /**
@@ -178,8 +192,17 @@ final class PositionHistory {
         }
         checkAge(site, observedCounts[site], connectedSinceMs, nowMs);
         // After a move the group can commit a value that the site has shown since before that commit.
-        resolveCommits(site, observedCounts[site], connectedSinceMs, observedSinceMs[site]);
+        if (!isRewindPending(site)) {
+            resolveCommits(site, observedCounts[site], connectedSinceMs, observedSinceMs[site]);
+        }
         resolveCommits(site, Integer.MAX_VALUE, connectedSinceMs, nowMs);
+    }
+
+    /** The start position of a move is in {@link #commits}, so each decrease there is the move itself or a rewind. */
+    private boolean isRewindPending(int site) {
+        return IntStream.range(1, commits.size())
+                .anyMatch(index -> (commits.get(index).pendingSiteMask & (1 << site)) != 0
+                        && commits.get(index).recordCount < commits.get(index - 1).recordCount);
     }
 
     private void updateObservedOffset(int site, long offset, int nowMs) {
@@ -223,6 +246,35 @@ final class PositionHistory {
         recordAge(commit, site, recordCount, deductFailovers(site, startMs, nowMs), nowMs);
         for (MeasurementWindow window : run.windows) {
             window.recordPositionAge(group, partition, site, nowMs - startMs);
+        }
+    }
+
+    /** Checks the first commit that {@code site} has neither translated nor stored as the unclamped position. */
+    private void checkUnclampedAge(int site, int connectedSinceMs, int nowMs) {
+        if (!run.unclampedPositionsRead || observedOffsets[site] == ABSENT || !isPending(site)) {
+            return;
+        }
+        int origin = partition.getOrigin();
+        if (observedOffsets[site] > partition.getReadOffset(site)
+                || unclampedOffsets[site] > partition.getReadOffset(origin)) {
+            // The record counts are unknown until the readers have reached these offsets.
+            return;
+        }
+        int recordCount = Math.max(
+                partition.getRecordCountAt(site, observedOffsets[site]),
+                partition.getRecordCountAt(origin, unclampedOffsets[site]));
+        Commit commit = findFirstCommitAbove(recordCount);
+        if (commit == null) {
+            return;
+        }
+        int ageMs = deductFailovers(site, Math.max(commit.acknowledgedMs, connectedSinceMs), nowMs);
+        if (ageMs > MAX_CHECKPOINT_AGE_MS && getAgeMs(site, connectedSinceMs, nowMs) <= MAX_CHECKPOINT_AGE_MS) {
+            run.maxCheckpointAgeMs.accumulate(ageMs);
+            run.violations.add(
+                    ViolationKind.CHECKPOINT_TOO_OLD,
+                    1,
+                    nowMs,
+                    () -> "the unclamped position of " + describeStalePosition(site, recordCount, commit) + "; age " + ageMs + " ms");
         }
     }
 
@@ -277,9 +329,12 @@ final class PositionHistory {
         if (arrivalMs - startMs <= CLAMP_THRESHOLD_MS) {
             return startMs;
         }
-        // The threshold also applies after a failover, as after any other outage.
-        int failoverEndMs = run.failovers.getPreviousEndMs(group.getSite(), site, arrivalMs);
-        return arrivalMs - failoverEndMs <= CLAMP_THRESHOLD_MS ? failoverEndMs : arrivalMs;
+        // The threshold also applies after a failover, and after a site's start that follows the coordinator's return.
+        int outageEndMs = run.failovers.getPreviousEndMs(group.getSite(), site, arrivalMs);
+        if (arrivalMs != NEVER && arrivalMs - outageEndMs > CLAMP_THRESHOLD_MS) {
+            outageEndMs = Math.max(run.outages.getLastEndMs(group.getSite()), run.outages.getLastEndMs(site));
+        }
+        return arrivalMs - outageEndMs <= CLAMP_THRESHOLD_MS ? Math.min(outageEndMs, arrivalMs) : arrivalMs;
     }
 
     /**

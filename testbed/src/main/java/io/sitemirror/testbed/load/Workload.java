@@ -81,6 +81,9 @@ public final class Workload implements AutoCloseable {
     public void startGroups() {
         groups.getStockGroups().forEach(group -> context.threads.startThread("consumer", group));
         IntStream.range(0, sites.size()).mapToObj(groups::startAt).forEach(observers::add);
+        for (int site = 0; site < sites.size(); site++) {
+            context.threads.startThread("unclamped-" + site, new UnclampedPositionReader(context, site));
+        }
     }
 
     public void setProducersPaused(boolean paused) {

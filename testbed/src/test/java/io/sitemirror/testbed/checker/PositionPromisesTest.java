@@ -353,6 +353,69 @@ class PositionPromisesTest {
     }
 
     @Test
+    void commitBelowTheProgressOfTheFormerSiteHasNoAge() {
+        history.commitPosition(5);
+        history.observeOffset(HARBOR, COPY_START + 5);
+        history.moveGroup(EAST, COPY_START + 2);
+        history.commitPosition(3);
+        history.observeOffset(NORTH, 5);
+        history.nowMs += 20_000;
+
+        assertThat(history.finishRun()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 10000, false", "12, 10001, true", "11, 0, true"})
+    void clampedCommitMustBeStoredWithinTheBound(long storedOffset, int delayMs, boolean expectedViolation) {
+        history.checker.enableUnclampedAge();
+        history.writeRecords(2);
+        history.appendRecords(EAST, 10, 11);
+        history.commitPosition(12);
+        history.observeOffset(EAST, COPY_START + 12);
+        history.observeOffset(HARBOR, COPY_START + 10);
+        history.nowMs += delayMs;
+        history.group.recordUnclampedOffset(HARBOR, history.partition, storedOffset, history.nowMs);
+        history.nowMs += 30_000;
+        history.observeOffset(HARBOR, COPY_START + 10);
+        history.appendRecords(HARBOR, 10, 11);
+        history.observeOffset(HARBOR, COPY_START + 12);
+
+        assertThat(history.finishRun())
+                .isEqualTo(expectedViolation ? Map.of(ViolationKind.CHECKPOINT_TOO_OLD, 1L) : Map.of());
+    }
+
+    @Test
+    void detectsARewindThatNeverArrives() {
+        history.commitPosition(5);
+        history.observeTranslations(5);
+        history.commitPosition(3);
+        history.nowMs += 10_001;
+        history.observeTranslations(5);
+
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.CHECKPOINT_TOO_OLD, 1L));
+    }
+
+    @Test
+    void earlyCoordinatorReturnDoesNotReduceTheAgeOfAClampedPosition() {
+        history.checker.beginOutage(Kind.SITE, HARBOR, history.nowMs);
+        history.writeRecords(1);
+        history.appendRecords(EAST, 10);
+        history.commitPosition(11);
+        history.observeOffset(EAST, COPY_START + 11);
+        history.nowMs += 60_000;
+        history.group.recordCoordinatorReturn(HARBOR, history.nowMs);
+        history.observeOffset(HARBOR, COPY_START + 10);
+        history.nowMs += 5_000;
+        history.checker.endOutage(Kind.SITE, HARBOR, history.nowMs);
+        history.nowMs += 900;
+        history.appendRecords(HARBOR, 10);
+        history.nowMs += 9_101;
+        history.observeOffset(HARBOR, COPY_START + 11);
+
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.CHECKPOINT_TOO_OLD, 1L));
+    }
+
+    @Test
     void detectsFailbackBeforePositionsAreImported() {
         history.checker.beginOutage(Kind.SITE, NORTH, history.nowMs);
         history.moveGroup(EAST, COPY_START + 2);
