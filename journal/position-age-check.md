@@ -34,6 +34,25 @@ A demo with 1,500 nearly idle partitions reported one position as 17.7 s old, al
 moved to a site that lacked it, and committed it again. The third site had shown that value all along, so no observation resolved the second
 commit, and the end of the run counted it as never arrived. It now arrives at the time since which the site has shown it, as it already did whenever the position changed again.
 
+## Independent review
+
+A model that wrote none of the check compared it with a0effeb's, by reading, and with the promise. "No looser" was wrong in three cases.
+`PositionPromisesTest` has a scripted history for each.
+
+| Case | Looser than | Now |
+|---|---|---|
+| A clamped position's next record arrives within 1 s of the site's start, and the group's coordinator answered earlier | a0effeb, by up to 1 s | Ages from the site's start again |
+| 18f39b1: a rewind that no target applies counted as arrived at the end of the run. The load's groups never rewind, so no result was affected. | a0effeb | Counts as never arrived |
+| A clamped position had no age until its next record arrived | The promise, as was a0effeb's check | The load reads `__sitemirror.clamped-positions`. Each commit must be translated or stored within 10 s. |
+
+The third age counts only for the verdict, so that the `checkpoint_age_*` figures stay comparable with earlier runs and with MirrorMaker 2.
+
+Still looser than the wording:
+
+- `worker_loss` and `site_return_without_workers` count as link outages, although the promise exempts no worker's crash. They withhold all workers for longer than
+  the bound, so it cannot hold. The exemption in `worker_loss` also covers the pauses before the kill. `chaos` declares no outage for any worker fault.
+- As in a0effeb, an outage restarts the age of a commit that preceded it, and a cut of one path suspends the check for all of that site's links.
+
 ## `bench failures`
 
 Operators of separate machines cannot time a signal against a line in a file to better than seconds, and the targets are 2 s. The file therefore

@@ -1,9 +1,9 @@
 package io.sitemirror.testbed.checker;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 
@@ -107,7 +107,8 @@ public final class GroupHistory {
     }
 
     /** Records that {@code target} has stored {@code originOffset} as the unclamped position of {@code partition}. */
-    public synchronized void recordUnclampedOffset(int target, PartitionHistory partition, long originOffset, int nowMs) {
+    public synchronized void recordUnclampedOffset(
+            int target, PartitionHistory partition, long originOffset, int nowMs) {
         if (positionsByPartition.isEmpty()) {
             IntStream.range(0, positions.length)
                     .forEach(index -> positionsByPartition.put(partitions.get(index), positions[index]));

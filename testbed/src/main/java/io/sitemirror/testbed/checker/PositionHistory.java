@@ -1,12 +1,12 @@
 package io.sitemirror.testbed.checker;
 
-import java.util.stream.IntStream;
 import static io.sitemirror.testbed.checker.HistoryChecker.MAX_CHECKPOINT_AGE_MS;
 import static io.sitemirror.testbed.checker.OutageLog.NEVER;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -274,7 +274,8 @@ final class PositionHistory {
                     ViolationKind.CHECKPOINT_TOO_OLD,
                     1,
                     nowMs,
-                    () -> "the unclamped position of " + describeStalePosition(site, recordCount, commit) + "; age " + ageMs + " ms");
+                    () -> "the unclamped position of " + describeStalePosition(site, recordCount, commit) + "; age "
+                            + ageMs + " ms");
         }
     }
 

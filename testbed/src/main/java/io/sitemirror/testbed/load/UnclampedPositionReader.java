@@ -1,6 +1,5 @@
 package io.sitemirror.testbed.load;
 
-import org.apache.kafka.clients.consumer.CloseOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sitemirror.client.ClampedPosition;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -22,7 +22,10 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 final class UnclampedPositionReader implements ClientTask {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
     private static final Map<String, Object> CONSUMER_PROPERTIES = Map.of(
-            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest", ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
+            "earliest",
+            ConsumerConfig.ISOLATION_LEVEL_CONFIG,
+            "read_committed");
 
     private final LoadContext context;
     private final int site;
@@ -33,7 +36,9 @@ final class UnclampedPositionReader implements ClientTask {
         this.context = context;
         this.site = site;
         context.checker.getGroups().forEach(group -> groups.put(group.getGroupId(), group));
-        context.checker.getPartitions().forEach(partition -> partitions.put(partition.getTopicPartition(site), partition));
+        context.checker
+                .getPartitions()
+                .forEach(partition -> partitions.put(partition.getTopicPartition(site), partition));
     }
 
     @Override
@@ -72,9 +77,11 @@ final class UnclampedPositionReader implements ClientTask {
         byte[] groupId = new byte[key.getShort()];
         int partitionIndex = key.get(groupId).getInt();
         GroupHistory group = groups.get(new String(groupId, UTF_8));
-        PartitionHistory partition = partitions.get(new TopicPartition(UTF_8.decode(key).toString(), partitionIndex));
+        PartitionHistory partition =
+                partitions.get(new TopicPartition(UTF_8.decode(key).toString(), partitionIndex));
         if (group != null && partition != null) {
-            long originOffset = ClampedPosition.decodeValue(record.value()).unclamped().offset();
+            long originOffset =
+                    ClampedPosition.decodeValue(record.value()).unclamped().offset();
             group.recordUnclampedOffset(site, partition, originOffset, context.clock.getTimeMs());
         }
     }

@@ -22,12 +22,17 @@ class FencedBrokerTest {
             Node slow = new Node(0, host, socket.getLocalPort());
             Node frozen = new Node(2, host, socket.getLocalPort());
             List<String> failedIds = new ArrayList<>();
-            BrokerClient client = new BrokerClient(Map.of("bootstrap.servers", host + ":" + slow.port()), Runnable::run);
+            BrokerClient client =
+                    new BrokerClient(Map.of("bootstrap.servers", host + ":" + slow.port()), Runnable::run);
             try {
                 client.applyView(new ClusterView(Set.of(0, 2), slow));
                 for (Node node : List.of(slow, frozen, ConnectionRouter.getConnection(frozen, 2))) {
                     client.sendToNode(
-                            node, MetadataRequest.Builder.allTopics(), 60_000, response -> {}, error -> failedIds.add(node.idString()));
+                            node,
+                            MetadataRequest.Builder.allTopics(),
+                            60_000,
+                            response -> {},
+                            error -> failedIds.add(node.idString()));
                 }
                 client.poll(10);
                 client.applyView(new ClusterView(Set.of(0, 1, 2), slow));

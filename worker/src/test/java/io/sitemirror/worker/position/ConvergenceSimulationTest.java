@@ -40,7 +40,8 @@ class ConvergenceSimulationTest {
         @Override
         public LocalPosition toLocal(TopicPartition partition, OriginPosition position) {
             long clampedOffset = delegate.toLocal(partition, position).offset();
-            long missingCount = position.offset() - toOrigin(partition, clampedOffset, -1).offset();
+            long missingCount =
+                    position.offset() - toOrigin(partition, clampedOffset, -1).offset();
             return new LocalPosition(clampedOffset + missingCount, LocalPosition.Kind.EXACT);
         }
 
@@ -101,7 +102,9 @@ class ConvergenceSimulationTest {
                 assertThat(site.fetchPosition(GROUP, ORIGIN))
                         .as("seed %d: position at %s", seed, site.name)
                         .isEqualTo(endOffset - 1);
-                assertThat(site.getProblemKinds()).as("seed %d: problems at %s", seed, site.name).isEmpty();
+                assertThat(site.getProblemKinds())
+                        .as("seed %d: problems at %s", seed, site.name)
+                        .isEmpty();
             }
         }
 

@@ -1,13 +1,11 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.kafka.ProducerIdentity;
-import io.sitemirror.worker.kafka.fetch.LogRecord;
-import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.header.Header;
-import io.sitemirror.client.OriginHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.Seeds;
 import java.nio.ByteBuffer;
@@ -15,6 +13,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,10 +1,10 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.feed.OriginRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.TransactionClient;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -122,7 +122,9 @@ class TakeoverValidationTest {
         assertThat(readOffsets).startsWith(storedEndOffset).isSorted();
         assertThat(getCopiedOffsets())
                 .filteredOn(offset -> offset != 500)
-                .isEqualTo(fixture.origin.getRecords(0).stream().map(OriginRecord::offset).toList());
+                .isEqualTo(fixture.origin.getRecords(0).stream()
+                        .map(OriginRecord::offset)
+                        .toList());
     }
 
     @Test

@@ -1,13 +1,13 @@
 package io.sitemirror.worker.offsetsync.log;
 
-import java.util.Objects;
-import java.util.List;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;

@@ -195,7 +195,9 @@ public final class PartitionReader {
                     abort();
                     return;
                 }
-                if (!filter.startLookAhead(chunk.batches().subList(index, chunk.batches().size())) && !atLogEnd) {
+                if (!filter.startLookAhead(
+                                chunk.batches().subList(index, chunk.batches().size()))
+                        && !atLogEnd) {
                     lookingAhead = true;
                     resumeOffset = Math.max(resumeOffset, batch.baseOffset());
                     return;

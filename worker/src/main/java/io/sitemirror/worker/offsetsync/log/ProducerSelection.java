@@ -46,7 +46,9 @@ final class ProducerSelection {
             Candidate previous = candidates.get(batch.producerId());
             if (identified || previous != null || isPlausible.test(batch)) {
                 int batchCount = previous == null ? 1 : previous.batchCount() + 1;
-                candidates.put(batch.producerId(), new Candidate(batch.producerId(), identified, batch.producerEpoch() > 0, batchCount));
+                candidates.put(
+                        batch.producerId(),
+                        new Candidate(batch.producerId(), identified, batch.producerEpoch() > 0, batchCount));
             }
             if (identified || nextOffset - startOffset >= MAX_OFFSET_COUNT) {
                 return true;

@@ -1,10 +1,10 @@
 package io.sitemirror.worker.offsetsync.search;
 
-import io.sitemirror.worker.offsetsync.map.LastRecord;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.offsetsync.log.CopiedBatchFilter;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
+import io.sitemirror.worker.offsetsync.map.LastRecord;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
 import io.sitemirror.worker.offsetsync.map.RangeAccumulator;

@@ -163,7 +163,8 @@ public final class FenceScan extends LogScan {
     void onLogEnd(LogChunk chunk) {
         boolean hasEarlierEntries =
                 storedEndOffset < 0 && startOffset > Math.max(minStartOffset, chunk.logStartOffset());
-        boolean claimUnidentified = tail.hasUnidentifiedClaim(plan.producerStates().keySet());
+        boolean claimUnidentified =
+                tail.hasUnidentifiedClaim(plan.producerStates().keySet());
         if (storedEndOffset >= 0 && claimUnidentified) {
             readWindowBefore(storedEndOffset);
         } else if (hasEarlierEntries

@@ -48,8 +48,9 @@ class CatalogCodecTest {
 
     /** Workers that know only format version 1 read every key with its prefix, and no other. */
     private static void assertKeyPrefix(CatalogEntry entry) {
-        boolean needsVersion2 =
-                entry instanceof CatalogEntry.RequiredBatchSize || entry instanceof CatalogEntry.CompactionSuspension;
+        boolean needsVersion2 = entry instanceof CatalogEntry.RequiredBatchSize
+                || entry instanceof CatalogEntry.CompactionSuspension
+                || entry instanceof CatalogEntry.KeptLimits;
         assertThat(entry.getKey()).startsWith(needsVersion2 ? "v2/" : "v1/");
     }
 }
