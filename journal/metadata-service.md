@@ -42,6 +42,7 @@ In the first run's freeze, applications' transactions stayed open for 25 s. In t
 - The age at a site's return followed the end of copying within 1.4 s in five runs, which suggested that clamped positions were not stored. A trace of single positions
   on the loaded machine showed otherwise: their writes were planned 7-14 s after the assignment, but their first transaction never completed, and its successor did 25 s later.
 - The ranges added up to 48, but 49 and 50 were measured. Grouping the sockets by selector showed an Admin with two: an unused one does not wake to close its bootstrap connection.
+  With a shorter metadata age, one run at a load average of 300 still peaked at 49.
 
 ## Separate machines
 
