@@ -48,7 +48,8 @@ class ChaosIT {
     void copiesEachRecordOnceAndSkipsNoPositionUnderFaults() throws IOException {
         StringWriter output = new StringWriter();
         String arguments = "chaos --seed 4 " + SIZE_OPTIONS
-                + " --workers 2 --no-moves --keep-going --json --dir target/chaos --kinds " + String.join(",", KINDS);
+                + " --workers 2 --moves rapid,rewind --keep-going --json --dir target/chaos --kinds "
+                + String.join(",", KINDS);
 
         TestbedMain.createCommandLine().setOut(new PrintWriter(output)).execute(arguments.split(" "));
 

@@ -65,18 +65,19 @@ class SeedingTest extends PositionScenario {
     @Test
     void restoresTheSitesOwnPositionInARecreatedCopy() {
         commitAndWait(east, 200);
-        TopicCatalog catalog = east.catalog.get();
-        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
-        RemoteTopic copy = copies.remove("north.orders");
-        east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), Map.copyOf(copies), Map.of()));
-        east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
-        mesh.advanceSeconds(2);
-        east.killWorkers();
-        copies.put("north.orders", new RemoteTopic(copy.origin(), "north.orders", new Uuid(2, 2), 1, 1 << 20, true));
-        east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
-        mesh.restoreAll();
-        mesh.advanceSeconds(10);
+        recreateCopyAtEast();
         assertPositions(200, 200, 200);
+    }
+
+    @Test
+    void startInARefillingCopyLowersNoOtherSite() {
+        commitAndWait(east, 200);
+        east.setEndOffset(ORIGIN, 30);
+        recreateCopyAtEast();
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        east.setEndOffset(ORIGIN, 50);
+        commitAndWait(east, 40);
+        assertPositions(200, 40, 200);
     }
 
     @Test
@@ -122,6 +123,20 @@ class SeedingTest extends PositionScenario {
                         .max()
                         .orElseThrow())
                 .isBetween(100_000, 600_000);
+    }
+
+    private void recreateCopyAtEast() {
+        TopicCatalog catalog = east.catalog.get();
+        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
+        RemoteTopic copy = copies.remove("north.orders");
+        east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), Map.copyOf(copies), Map.of()));
+        east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
+        mesh.advanceSeconds(2);
+        east.killWorkers();
+        copies.put("north.orders", new RemoteTopic(copy.origin(), "north.orders", new Uuid(2, 2), 1, 1 << 20, true));
+        east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
     }
 
     private static long fetchPosition(SimulatedSite site, String group, int partition) {

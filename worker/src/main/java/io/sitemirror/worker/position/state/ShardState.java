@@ -367,7 +367,13 @@ public final class ShardState {
         }
         CheckpointVersion version =
                 commit.version().withDetails(commit.version().details().withConversion(converted));
-        setLocalCheckpoint(position, new Checkpoint(internVersion(version), converted.position(), commit.metadata()));
+        Checkpoint own = position.getUnclamped() == null ? null : position.findCheckpoint(scope.site());
+        // In a recreated copy, the group can start on a clamped translation of this site's own checkpoint.
+        setLocalCheckpoint(
+                position,
+                own != null && own.position().equals(position.getUnclamped())
+                        ? own.withVersion(internVersion(version))
+                        : new Checkpoint(internVersion(version), converted.position(), commit.metadata()));
     }
 
     /** Applies the expiry or deletion of the committed offset, which {@link #confirmTopic} completes. */
@@ -401,11 +407,6 @@ public final class ShardState {
         }
         Uuid topicId = scope.findLocalTopicId(position.partition);
         if (topicId == null || !position.confirmTopic(offsets)) {
-            return false;
-        }
-        // The scope can be older than the brokers' metadata, and nothing is translated until both have one topic ID.
-        Checkpoint removed = position.isRemovalPending() ? position.findCheckpoint(scope.site()) : null;
-        if (removed != null && offsets.toLocal(position.partition, removed.position()) == null) {
             return false;
         }
         if (position.isRemovalPending()

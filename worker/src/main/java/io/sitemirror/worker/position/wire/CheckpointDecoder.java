@@ -41,7 +41,7 @@ public final class CheckpointDecoder {
     private final List<ReceivedPosition> positions = new ArrayList<>();
     private final List<String> groups = new ArrayList<>();
     private final List<Topic> topics = new ArrayList<>();
-    private final List<CheckpointVersion> generations = new ArrayList<>();
+    private final List<CheckpointVersion> versions = new ArrayList<>();
     private final String localSite;
     private final String peerSite;
 
@@ -66,10 +66,10 @@ public final class CheckpointDecoder {
 
     private void extendTables(CheckpointUpdate update) throws IOException {
         if (update.getReset()) {
-            Stream.of(positions, groups, topics, generations).forEach(List::clear);
+            Stream.of(positions, groups, topics, versions).forEach(List::clear);
         }
         checkField(
-                positions.size() + update.getDetailRowDeltasCount() + groups.size() + topics.size() + generations.size()
+                positions.size() + update.getDetailRowDeltasCount() + groups.size() + topics.size() + versions.size()
                         <= MAX_TABLE_SIZE,
                 "table size");
         for (int index = 0; index < update.getGroupsCount(); index++) {
@@ -85,12 +85,11 @@ public final class CheckpointDecoder {
                     .topic();
             topics.add(new Topic(localName.intern(), TopicIds.fromProto(topic.getId())));
         }
-        for (CheckpointGeneration generation : update.getGenerationsList()) {
+        for (CheckpointGeneration version : update.getGenerationsList()) {
             checkField(
-                    generation.containsCounters(generation.getSite())
-                            && generation.getCountersCount() <= MAX_SITE_COUNT,
-                    "generation");
-            generations.add(CheckpointVersion.fromProto(generation));
+                    version.containsCounters(version.getSite()) && version.getCountersCount() <= MAX_SITE_COUNT,
+                    "version");
+            versions.add(CheckpointVersion.fromProto(version));
         }
     }
 
@@ -132,7 +131,7 @@ public final class CheckpointDecoder {
                 groups.get(columns.group.decode(update.getGroupIndexDeltas(index))),
                 PartitionMaps.internPartition(new TopicPartition(topic.localName(), partition)),
                 new Checkpoint(
-                        generations.get(columns.generation.decode(update.getGenerationIndexDeltas(index))),
+                        versions.get(columns.version.decode(update.getGenerationIndexDeltas(index))),
                         new OriginPosition(topic.id(), update.getLeaderEpochs(index), offset),
                         update.getMetadata(index)));
     }

@@ -33,7 +33,7 @@ public final class CheckpointEncoder {
 
     private final Map<String, SentGroup> groups = new HashMap<>();
     private final Map<TopicKey, Integer> topics = new HashMap<>();
-    private final Map<CheckpointVersion, Integer> generations = new HashMap<>();
+    private final Map<CheckpointVersion, Integer> versions = new HashMap<>();
     private CheckpointUpdate.Builder update = CheckpointUpdate.newBuilder().setReset(true);
     private DeltaColumns columns = new DeltaColumns();
     private int textLength;
@@ -41,7 +41,7 @@ public final class CheckpointEncoder {
 
     /** Returns the number of table entries, which only grows. */
     public int getTableSize() {
-        return positionCount + topics.size() + generations.size();
+        return positionCount + topics.size() + versions.size();
     }
 
     public boolean isFull() {
@@ -95,16 +95,16 @@ public final class CheckpointEncoder {
     }
 
     private void addDetails(int groupIndex, int topicIndex, int partition, Checkpoint checkpoint) {
-        int generationIndex = generations.computeIfAbsent(checkpoint.version(), generation -> {
-            update.addGenerations(generation.toProto());
-            return generations.size();
+        int versionIndex = versions.computeIfAbsent(checkpoint.version(), version -> {
+            update.addGenerations(version.toProto());
+            return versions.size();
         });
         textLength += checkpoint.metadata().length();
         update.addDetailRowDeltas(columns.detailRow.encode(update.getOffsetDeltasCount()))
                 .addGroupIndexDeltas(columns.group.encode(groupIndex))
                 .addTopicIndexDeltas(columns.topic.encode(topicIndex))
                 .addPartitionDeltas(columns.partition.encode(partition))
-                .addGenerationIndexDeltas(columns.generation.encode(generationIndex))
+                .addGenerationIndexDeltas(columns.version.encode(versionIndex))
                 .addLeaderEpochs(checkpoint.position().leaderEpoch())
                 .addMetadata(checkpoint.metadata());
     }

@@ -23,5 +23,5 @@ final class DeltaColumns {
     final Column group = new Column();
     final Column topic = new Column();
     final Column partition = new Column();
-    final Column generation = new Column();
+    final Column version = new Column();
 }
