@@ -46,6 +46,16 @@ class ConvergenceSimulationTest {
         }
 
         @Override
+        public long findLogStart(TopicPartition partition) {
+            return delegate.findLogStart(partition);
+        }
+
+        @Override
+        public long findLogEnd(TopicPartition partition, long nanoTime) {
+            return delegate.findLogEnd(partition, nanoTime);
+        }
+
+        @Override
         public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
             return delegate.isTopicCurrent(partition, nanoTime);
         }
