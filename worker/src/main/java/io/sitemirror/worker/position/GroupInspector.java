@@ -1,4 +1,6 @@
 package io.sitemirror.worker.position;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
@@ -48,7 +50,7 @@ final class GroupInspector {
     GroupSummary describeTarget(GroupState group, Set<String> sites, boolean listPositions) {
         GroupSummary.Builder summary = describeActivity(group);
         for (String site : sites) {
-            Long translatedNanos = shard.getTranslatedNanos(site);
+            Long translatedNanos = findTranslatedNanos(group, site);
             if (translatedNanos != null) {
                 summary.putAgeMs(site, TimeUnit.NANOSECONDS.toMillis(nowNanos - translatedNanos));
             }
@@ -88,6 +90,13 @@ final class GroupInspector {
                 .build();
     }
 
+    /** The pending positions of other groups do not count. */
+    private @Nullable Long findTranslatedNanos(GroupState group, String source) {
+        Long shardNanos = shard.importProgress.getTranslatedNanos(source);
+        Map<PositionState, Long> pendingNanos = shard.summary.getFigures(source).pendingSinceNanos;
+        return shardNanos == null ? null : group.positions.values().stream().map(position -> pendingNanos.getOrDefault(position, Long.MAX_VALUE)).reduce(shardNanos, Math::min);
+    }
+
     private boolean isTranslationWithheld(PositionState position) {
         Checkpoint checkpoint = position.findCheckpoint(position.getSource());
         if (position.getTranslationState() != TranslationState.ACTIVE
@@ -109,7 +118,7 @@ final class GroupInspector {
         return describeCheckpoints(group)
                 .setSite(scope.site())
                 .setGroup(group.name)
-                .setShareGroup(group.isShareGroup())
+                .setShareGroup(group.isShareGroup()).setWithoutPosition(!unexported && group.positions.values().stream().noneMatch(PositionState::hasCheckpoints))
                 .setStatefulStreams(streamsDetector.isStatefulApplication(
                         group.name,
                         group.positions.values().stream()

@@ -6,6 +6,8 @@ import java.util.List;
 
 /** Decides whether groups can move to a site with few repeats; see {@code journal/readiness.md}. */
 public final class Readiness {
+    public static final String REJECTED_GROUP_PROBLEM = "position_commit_rejected";
+
     /** A dark site or a minority of stalled partitions delays readiness no longer than this. */
     private static final long STALL_TIMEOUT_MS = 30_000;
 
@@ -18,6 +20,7 @@ public final class Readiness {
     /** Assesses the positions and records from all sites except {@code ignoredSites}. */
     public Readiness(SiteStatus status, Collection<String> ignoredSites) {
         checkWorkers(status.workers());
+        checkRejectedGroups(status);
         List<String> excludedSites = new ArrayList<>(ignoredSites);
         for (SiteStatus.Flow flow : status.flows()) {
             if (isOriginDark(status, flow)) {
@@ -65,6 +68,15 @@ public final class Readiness {
         workers.stream()
                 .filter(worker -> !worker.reachable())
                 .forEach(worker -> failures.add("Worker " + worker.address() + " does not answer."));
+    }
+
+    private void checkRejectedGroups(SiteStatus status) {
+        int rejectedCount = status.problemCounts().getOrDefault(REJECTED_GROUP_PROBLEM, 0);
+        int groupCount = status.checkpoints().stream().mapToInt(CheckpointStatus::groupCount).sum();
+        if (rejectedCount > 0) {
+            (rejectedCount <= Math.max(1, groupCount / 2) ? exclusions : failures)
+                    .add("The brokers reject the positions of " + rejectedCount + " groups, which `sitemirror status` names.");
+        }
     }
 
     /** Returns whether the positions are current. */

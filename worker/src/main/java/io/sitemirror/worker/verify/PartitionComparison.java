@@ -28,6 +28,7 @@ final class PartitionComparison {
     private @Nullable OriginHeader lastHeader;
     private long firstOffset;
     private long trailingOffsets;
+    private boolean hasReplacedOrigin;
 
     /** {@code completeFromStart} is whether the copy must also hold every origin record before its own first. */
     PartitionComparison(
@@ -94,6 +95,7 @@ final class PartitionComparison {
                 lastHeader != null && lastHeader.topicId().toString().equals(result.getTopicId());
         if (!sameTopic) {
             report.uncomparableRecords += pendingRecords.size();
+            hasReplacedOrigin |= !pendingRecords.isEmpty() && !result.getTopicId().isEmpty();
         } else if (result.getMatches()) {
             report.identicalRecords += pendingRecords.size();
             pendingRecords.forEach(record -> absentOffsetsByKeyHash.remove(record.getKeyHash()));
@@ -114,6 +116,9 @@ final class PartitionComparison {
                 .sorted()
                 .forEach(this::reportMissingRecord);
         report.trailingOffsets += trailingOffsets;
+        if (hasReplacedOrigin) {
+            report.replacedTopics.add(partition.topic());
+        }
         report.partitionCount++;
     }
 

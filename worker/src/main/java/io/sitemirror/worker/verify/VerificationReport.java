@@ -1,4 +1,6 @@
 package io.sitemirror.worker.verify;
+import java.util.TreeSet;
+import java.util.Set;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,7 @@ public final class VerificationReport {
     private final List<Difference> differences = new ArrayList<>();
     private final String origin;
     private long differenceCount;
+    final Set<String> replacedTopics = new TreeSet<>();
     int partitionCount;
     long identicalRecords;
     long uncomparableRecords;
@@ -38,12 +41,17 @@ public final class VerificationReport {
     }
 
     public boolean isVerified() {
-        return error == null && differenceCount == 0;
+        return error == null && differenceCount == 0 && replacedTopics.isEmpty();
     }
 
     /** Returns why the comparison is incomplete, or null. */
     public @Nullable String getError() {
         return error;
+    }
+
+    /** Returns the copies with records of an earlier incarnation of their origin, whose last records they may lack. */
+    public List<String> getReplacedTopics() {
+        return List.copyOf(replacedTopics);
     }
 
     public int getPartitionCount() {

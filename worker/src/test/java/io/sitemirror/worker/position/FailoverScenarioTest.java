@@ -262,6 +262,32 @@ class FailoverScenarioTest {
     }
 
     @Test
+    void rejectedGroupDelaysNoOtherAndIsNamed() {
+        east.coordinator.unauthorizedGroups.add("billing-1");
+        north.commitPosition("billing-1", "north", 40);
+        north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+        mesh.advanceSeconds(20);
+
+        assertThat(stopAndAssessGroup().state().isPending()).isFalse();
+        assertThat(assessGroups(null).get(1).state()).isEqualTo(State.REJECTED);
+        assertThat(east.workers).flatMap(worker -> worker.mirror.getStatus()).allMatch(status -> status.ageMs() < 3_000);
+    }
+
+    @Test
+    void doesNotWaitForAGroupWhoseOnlyCommitIsInvalid() {
+        // Brokers accept this offset, although the Java client does not.
+north.coordinator.commitOffset("billing-1", north.getPartition("north"), new OffsetAndMetadata(0) {
+@Override
+public long offset() { return -1; }
+});
+        mesh.advanceSeconds(20);
+
+        FailoverReport.Group group = assessGroups(null).get(1);
+        assertThat(group.state()).isEqualTo(State.NO_POSITION);
+        assertThat(group.skippedRecordCount()).isNull();
+    }
+
+    @Test
     void ignoresActivityAtSitesOtherThanTheNamedSource() {
         assertThat(assessGroup("harbor").activeSites()).isEmpty();
         assertThat(assessGroup("north").activeSites()).containsExactly("north");
@@ -275,6 +301,10 @@ class FailoverScenarioTest {
     }
 
     private FailoverReport.Group assessGroup(@Nullable String source) {
+return assessGroups(source).get(0);
+}
+
+    private List<FailoverReport.Group> assessGroups(@Nullable String source) {
         PositionsResponse.Builder response = PositionsResponse.newBuilder().addAllSites(SITES);
         mesh.sites.stream().filter(site -> mesh.isConnected(site, east)).forEach(site -> {
             response.addCompleteSites(site.name);
@@ -293,9 +323,6 @@ class FailoverScenarioTest {
                                         : inspector.describeSource(group, "east")));
             }));
         });
-        return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE, answeredSites, Set.of())
-                .createReport()
-                .groups()
-                .get(0);
+        return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE, answeredSites, Set.of()).createReport().groups();
     }
 }

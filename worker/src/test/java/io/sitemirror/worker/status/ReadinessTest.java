@@ -65,14 +65,30 @@ class ReadinessTest {
                 .contains("Worker a:1 does not answer.", "Positions from north are not imported yet.");
     }
 
+    @Test
+    void waitsOnlyIfMostGroupsAreRejected() {
+        WorkerSample sample = createSample(new CatchUpStatus(0, 60_000, 0), 500, 1);
+
+        Readiness minority = new Readiness(aggregateSamples(Map.of("position_commit_rejected", 2), sample), List.of());
+        Readiness majority = new Readiness(aggregateSamples(Map.of("position_commit_rejected", 3), sample), List.of());
+
+        assertThat(minority.getFailures()).isEmpty();
+        assertThat(minority.getExclusions()).singleElement().asString().contains("2 groups");
+        assertThat(majority.getFailures()).singleElement().asString().contains("3 groups");
+    }
+
     private static SiteStatus aggregateSamples(WorkerSample... samples) {
+        return aggregateSamples(Map.of(), samples);
+    }
+
+    private static SiteStatus aggregateSamples(Map<String, Integer> problemCounts, WorkerSample... samples) {
         return SiteAggregator.aggregate(
                 "harbor",
                 List.of("north"),
                 List.of(),
                 List.of(new SiteStatus.Worker("a:1", true, samples.length > 0)),
                 Arrays.stream(samples)
-                        .map(sample -> new WorkerReport(sample, sample, Map.of(), List.of(), Map.of()))
+                        .map(sample -> new WorkerReport(sample, sample, problemCounts, List.of(), Map.of()))
                         .toList());
     }
 

@@ -114,6 +114,17 @@ class CopyVerifierIT {
     }
 
     @Test
+    void doesNotConfirmTheCopyOfARecreatedOrigin() throws Exception {
+        copyRecords("value", 0, 1);
+        topicId = Uuid.randomUuid();
+
+        VerificationReport report = verifyCopy("delete");
+
+        assertThat(report.isVerified()).isFalse();
+        assertThat(report.getReplacedTopics()).containsExactly(copy.topic());
+    }
+
+    @Test
     void failsIfOriginIsUnreachable() {
         VerificationReport report = verifyAgainst(clients, topic, request -> {
             throw new IOException("link is down");

@@ -100,11 +100,17 @@ public record FailoverAssessment(
         if (remotes.stream().anyMatch(GroupSummary::getActive)) {
             return FailoverReport.State.ACTIVE_AT_SOURCE;
         }
+        if (hasPositions(local, TranslationState.REJECTED)) {
+            return FailoverReport.State.REJECTED;
+        }
+        if ((local.getPositionCountsCount() == 0 || local.getWithoutPosition()) && remotes.stream().allMatch(GroupSummary::getWithoutPosition)) {
+            return FailoverReport.State.NO_POSITION;
+        }
         boolean reachable = sources.stream().noneMatch(site -> isDark(site, local));
         if (reachable && countPositions(local, TranslationState.CLAMPED) + local.getMissingTopicsCount() > 0) {
             return FailoverReport.State.COPY_BEHIND;
         }
-        if (countPositions(local, TranslationState.PENDING) + countPositions(local, TranslationState.REJECTED) > 0
+        if (hasPositions(local, TranslationState.PENDING)
                 || local.getLookupPending()
                 || remotes.stream().anyMatch(GroupSummary::getLookupPending)
                 || sources.stream().anyMatch(site -> !isReachable(site) && !isDark(site, local))
@@ -147,7 +153,7 @@ public record FailoverAssessment(
 
     private static @Nullable Long countSkippedRecords(
             FailoverReport.State state, GroupSummary local, List<GroupSummary> remotes) {
-        boolean unknown = state == FailoverReport.State.SHARE_GROUP
+        boolean unknown = state == FailoverReport.State.SHARE_GROUP || state == FailoverReport.State.NO_POSITION
                 || state == FailoverReport.State.CONFLICT
                 || state == FailoverReport.State.STATEFUL_STREAMS
                 || state == FailoverReport.State.CONFLICT_RESOLVED

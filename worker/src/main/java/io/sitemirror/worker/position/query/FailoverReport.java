@@ -17,6 +17,10 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
         CONFLICT,
         /** The group has members or recent commits at a source. */
         ACTIVE_AT_SOURCE,
+        /** The target's brokers refuse the group's positions. */
+        REJECTED,
+        /** The group has committed no valid offset, so its reset policy decides where it starts. */
+        NO_POSITION,
         /** The target lacks a topic, or records that the group has processed. */
         COPY_BEHIND,
         /** The last commits are not yet known to be translated. */

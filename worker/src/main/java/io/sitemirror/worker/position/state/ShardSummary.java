@@ -1,4 +1,6 @@
 package io.sitemirror.worker.position.state;
+import io.sitemirror.worker.status.Readiness;
+import org.apache.kafka.common.errors.AuthorizationException;
 
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardSummary {
     private static final String CONFLICT = "position_conflict";
     private static final String RAISED = "position_below_log_start";
-    private static final String REJECTED = "position_commit_rejected";
+    private static final String REJECTED = Readiness.REJECTED_GROUP_PROBLEM;
     private static final String OVERRIDDEN = "position_rewind_overridden";
     private static final String LIMIT = "position_limit_exceeded";
     private static final String SHARE_GROUP = "share_group_not_mirrored";
@@ -84,8 +86,8 @@ public final class ShardSummary {
             problems.report(
                     REJECTED,
                     position.group.name,
-                    "The local cluster rejected TxnOffsetCommit for " + position.partition + ": " + error,
-                    "Grant Read on the group and the topic, or list the group in groups.exclude. The commit is retried.");
+                    "The local cluster rejected the commit of group '" + position.group.name + "' for " + position.partition + ": " + error,
+                    (error instanceof AuthorizationException ? "Grant Read on the group and the topic" : "Delete the group where it committed") + ", or list the group in groups.exclude. The commit is retried.");
         }
         changeState(position, TranslationState.REJECTED, source);
     }
@@ -128,7 +130,7 @@ public final class ShardSummary {
     private void changeState(PositionState position, TranslationState state, String source) {
         TranslationState previous = position.getTranslationState();
         boolean sameSource = source.equals(position.getSource());
-        if (state == previous && sameSource && !isUntranslated(state)) {
+        if (state == previous && sameSource && state != TranslationState.PENDING) {
             return;
         }
         SourceFigures previousFigures = getFigures(position.getSource());
@@ -141,13 +143,14 @@ public final class ShardSummary {
         }
         previousFigures.clampedCount -= previous == TranslationState.CLAMPED ? 1 : 0;
         figures.clampedCount += state == TranslationState.CLAMPED ? 1 : 0;
-        if (isUntranslated(state)) {
+        // A rejection concerns one group, so it is a problem and does not raise the age of all.
+        if (state == TranslationState.PENDING) {
             // Until the lookups complete, the checkpoint of any site may turn out to be the current one.
             holdAge(position, source);
             position.mergeVersions().winners().stream()
                     .filter(version -> !version.passive())
                     .forEach(version -> holdAge(position, version.site()));
-        } else if (isUntranslated(previous)) {
+        } else if (previous == TranslationState.PENDING) {
             sources.values().forEach(each -> each.pendingSinceNanos.remove(position));
         }
         countProblem(
@@ -162,10 +165,6 @@ public final class ShardSummary {
                     "Let the group catch up before moving it, or raise the topic's retention.");
         }
         position.setTranslationState(state, source);
-    }
-
-    private static boolean isUntranslated(TranslationState state) {
-        return state == TranslationState.PENDING || state == TranslationState.REJECTED;
     }
 
     /** The commit may be much older than its checkpoint's arrival, so the age continues from its previous value. */
