@@ -23,3 +23,13 @@ Two wrong guesses:
 
 One case still skips after exit 0: a plain subscription to a topic with a single origin, which brokers cannot tell from a
 client-side pattern. Refusing it would also refuse every correct consumer of such a topic. Its skips are reported as unknown.
+
+## Rejected groups and inferred rewinds
+
+One commit with an empty group ID kept a site's `/ready` at 503: brokers accept it from a client, but refuse it in a transaction, and the
+rejected position raised its shard's age (35 s and rising on the testbed). Leaving rejections out of the age alone would call a site ready
+although an ACL rejects every group, so `/ready` fails only if they are the majority, as for stalled partitions.
+
+The independent check saw `failover` exit with 0 before a consumer repeated 64 records. Probably a commit that could have hidden a rewind counted as one, and
+the assessment compared the target only with that current checkpoint. Workers cannot tell an intended rewind from an inferred one, so both now
+report how far they are behind another site's commit. The cost is exit code 1 after an intended rewind below the position of an earlier move.

@@ -64,6 +64,7 @@ final class GroupInspector {
             summary.putPositionCounts(
                     described.getState(), summary.getPositionCountsOrDefault(described.getState(), 0) + 1);
             summary.setMissingRecordCount(summary.getMissingRecordCount() + described.getMissingRecordCount());
+            summary.setRewoundRecordCount(summary.getRewoundRecordCount() + countRewoundRecords(position));
             sources.add(position.getSource());
             conflictSites.addAll(position.getConflictSites());
             if (position.getTranslationState() == TranslationState.NO_PARTITION) {
@@ -95,6 +96,19 @@ final class GroupInspector {
         Long shardNanos = shard.importProgress.getTranslatedNanos(source);
         Map<PositionState, Long> pendingNanos = shard.summary.getFigures(source).pendingSinceNanos;
         return shardNanos == null ? null : group.positions.values().stream().map(position -> pendingNanos.getOrDefault(position, Long.MAX_VALUE)).reduce(shardNanos, Math::min);
+    }
+
+    /** The late commit of an old consumer looks like a rewind, so an operator must see what it would repeat. */
+    private static long countRewoundRecords(PositionState position) {
+        Checkpoint current = position.findCheckpoint(position.getSource());
+        if (current == null || !current.version().isRewind() || position.mergeVersions().isIndependent()) {
+            return 0;
+        }
+        return position.getCheckpoints().stream()
+                .filter(other -> other.version().kind() == CheckpointVersion.Kind.COMMIT && other.isAtOrAfter(current))
+                .mapToLong(other -> other.position().offset() - current.position().offset())
+                .max()
+                .orElse(0);
     }
 
     private boolean isTranslationWithheld(PositionState position) {

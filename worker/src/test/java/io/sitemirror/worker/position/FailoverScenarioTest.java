@@ -288,6 +288,18 @@ public long offset() { return -1; }
     }
 
     @Test
+    void countsTheRepeatsThatAnOldConsumersLateCommitCauses() {
+        stopAndAssessGroup();
+        east.commitPosition(GROUP, "north", 300);
+        mesh.advanceSeconds(15);
+        north.commitPosition(GROUP, "north", 110);
+        mesh.advanceSeconds(15);
+
+        assertThat(assessGroup(null).state()).isEqualTo(State.REWOUND);
+        assertThat(assessGroup(null).repeatedRecordCount()).isEqualTo(190);
+    }
+
+    @Test
     void ignoresActivityAtSitesOtherThanTheNamedSource() {
         assertThat(assessGroup("harbor").activeSites()).isEmpty();
         assertThat(assessGroup("north").activeSites()).containsExactly("north");

@@ -83,7 +83,7 @@ public record FailoverAssessment(
                 countPositions(local, TranslationState.CLAMPED),
                 missingRecordCount,
                 countSkippedRecords(state, local, remotes),
-                repeatsOnlyMissingRecords(state, local, remotes) ? missingRecordCount : null,
+                missingRecordCount != null && hasKnownRepeats(state, local, remotes) ? missingRecordCount + local.getRewoundRecordCount() : null,
                 List.copyOf(local.getMissingTopicsList()),
                 mergeTopics(remotes, GroupSummary::getMissedTopicsList),
                 mergeTopics(remotes, GroupSummary::getUnverifiedTopicsList),
@@ -141,6 +141,9 @@ public record FailoverAssessment(
         if (local.getInexact()) {
             return FailoverReport.State.INEXACT;
         }
+        if (local.getRewoundRecordCount() > 0) {
+            return FailoverReport.State.REWOUND;
+        }
         return hasInexactSeeds(local, remotes) ? FailoverReport.State.SEEDED : FailoverReport.State.READY;
     }
 
@@ -175,9 +178,9 @@ public record FailoverAssessment(
         return unknown ? null : local.getDeletedRecordCount();
     }
 
-    private boolean repeatsOnlyMissingRecords(
+    private boolean hasKnownRepeats(
             FailoverReport.State state, GroupSummary local, List<GroupSummary> remotes) {
-        return (state == FailoverReport.State.READY
+        return (state == FailoverReport.State.READY || state == FailoverReport.State.REWOUND
                         || state == FailoverReport.State.COPY_BEHIND
                         || state == FailoverReport.State.WOULD_SKIP)
                 && local.getWithheldPositionCount() == 0

@@ -41,6 +41,8 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
         SOURCE_UNREACHABLE,
         /** A checkpoint may precede the commit that it was converted from, so the move may repeat records. */
         INEXACT,
+        /** A rewind at one site is below what the group has processed at another. */
+        REWOUND,
         /** A partition without a commit starts at its seed, which may precede the group's start at the source. */
         SEEDED,
         /** The group can start at the target with no skip and no repeat. */
@@ -97,7 +99,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
                 : groups.stream()
                         .filter(group -> group.state() != State.READY
                                 && group.state() != State.SEEDED
-                                && group.state() != State.INEXACT
+                                && group.state() != State.INEXACT && group.state() != State.REWOUND
                                 && group.state() != State.SOURCE_UNREACHABLE)
                         .map(group -> "Group " + group.group() + " is in state " + group.state() + ".")
                         .toList();
