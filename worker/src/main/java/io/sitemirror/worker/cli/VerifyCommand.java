@@ -1,8 +1,8 @@
 package io.sitemirror.worker.cli;
-import io.sitemirror.worker.preflight.Findings;
 
 import static io.sitemirror.worker.cli.Output.formatCount;
 
+import io.sitemirror.worker.preflight.Findings;
 import io.sitemirror.worker.preflight.SiteTopics;
 import io.sitemirror.worker.status.Table;
 import io.sitemirror.worker.verify.CopyVerifier;
@@ -89,8 +89,11 @@ final class VerifyCommand implements Callable<Integer> {
                         "  Fix: stop other writers of these topics. To copy one again, delete it at this site.");
             }
             if (!origin.getReplacedTopics().isEmpty()) {
-                output.printLine(origin.getOrigin() + ": the origins of these copies were recreated, so it is unknown whether they have all earlier records: " + Findings.summarizeNames(origin.getReplacedTopics()) + ".");
-                output.printLine("  Fix: let groups finish those records at the site with the longest copy. This ends when they expire or are deleted.");
+                output.printLine(origin.getOrigin()
+                        + ": the origins of these copies were recreated, so it is unknown whether they have all earlier records: "
+                        + Findings.summarizeNames(origin.getReplacedTopics()) + ".");
+                output.printLine(
+                        "  Fix: let groups finish those records at the site with the longest copy. This ends when they expire or are deleted.");
             }
             if (origin.getError() != null) {
                 output.printLine(origin.getOrigin() + ": incomplete. " + origin.getError());

@@ -1,6 +1,4 @@
 package io.sitemirror.worker.position;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
@@ -15,11 +13,13 @@ import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.proto.GroupSummary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the groups of one running shard for the {@code positions} and {@code failover} commands. */
 final class GroupInspector {
@@ -95,18 +95,25 @@ final class GroupInspector {
     private @Nullable Long findTranslatedNanos(GroupState group, String source) {
         Long shardNanos = shard.importProgress.getTranslatedNanos(source);
         Map<PositionState, Long> pendingNanos = shard.summary.getFigures(source).pendingSinceNanos;
-        return shardNanos == null ? null : group.positions.values().stream().map(position -> pendingNanos.getOrDefault(position, Long.MAX_VALUE)).reduce(shardNanos, Math::min);
+        return shardNanos == null
+                ? null
+                : group.positions.values().stream()
+                        .map(position -> pendingNanos.getOrDefault(position, Long.MAX_VALUE))
+                        .reduce(shardNanos, Math::min);
     }
 
     /** The late commit of an old consumer looks like a rewind, so an operator must see what it would repeat. */
     private static long countRewoundRecords(PositionState position) {
         Checkpoint current = position.findCheckpoint(position.getSource());
-        if (current == null || !current.version().isRewind() || position.mergeVersions().isIndependent()) {
+        if (current == null
+                || !current.version().isRewind()
+                || position.mergeVersions().isIndependent()) {
             return 0;
         }
         return position.getCheckpoints().stream()
                 .filter(other -> other.version().kind() == CheckpointVersion.Kind.COMMIT && other.isAtOrAfter(current))
-                .mapToLong(other -> other.position().offset() - current.position().offset())
+                .mapToLong(
+                        other -> other.position().offset() - current.position().offset())
                 .max()
                 .orElse(0);
     }
@@ -132,7 +139,9 @@ final class GroupInspector {
         return describeCheckpoints(group)
                 .setSite(scope.site())
                 .setGroup(group.name)
-                .setShareGroup(group.isShareGroup()).setWithoutPosition(!unexported && group.positions.values().stream().noneMatch(PositionState::hasCheckpoints))
+                .setShareGroup(group.isShareGroup())
+                .setWithoutPosition(
+                        !unexported && group.positions.values().stream().noneMatch(PositionState::hasCheckpoints))
                 .setStatefulStreams(streamsDetector.isStatefulApplication(
                         group.name,
                         group.positions.values().stream()

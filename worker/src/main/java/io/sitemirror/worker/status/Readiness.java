@@ -72,10 +72,13 @@ public final class Readiness {
 
     private void checkRejectedGroups(SiteStatus status) {
         int rejectedCount = status.problemCounts().getOrDefault(REJECTED_GROUP_PROBLEM, 0);
-        int groupCount = status.checkpoints().stream().mapToInt(CheckpointStatus::groupCount).sum();
+        int groupCount = status.checkpoints().stream()
+                .mapToInt(CheckpointStatus::groupCount)
+                .sum();
         if (rejectedCount > 0) {
             (rejectedCount <= Math.max(1, groupCount / 2) ? exclusions : failures)
-                    .add("The brokers reject the positions of " + rejectedCount + " groups, which `sitemirror status` names.");
+                    .add("The brokers reject the positions of " + rejectedCount
+                            + " groups, which `sitemirror status` names.");
         }
     }
 

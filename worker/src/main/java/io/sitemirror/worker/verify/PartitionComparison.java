@@ -95,7 +95,8 @@ final class PartitionComparison {
                 lastHeader != null && lastHeader.topicId().toString().equals(result.getTopicId());
         if (!sameTopic) {
             report.uncomparableRecords += pendingRecords.size();
-            hasReplacedOrigin |= !pendingRecords.isEmpty() && !result.getTopicId().isEmpty();
+            hasReplacedOrigin |=
+                    !pendingRecords.isEmpty() && !result.getTopicId().isEmpty();
         } else if (result.getMatches()) {
             report.identicalRecords += pendingRecords.size();
             pendingRecords.forEach(record -> absentOffsetsByKeyHash.remove(record.getKeyHash()));

@@ -1,9 +1,9 @@
 package io.sitemirror.worker.verify;
-import java.util.TreeSet;
-import java.util.Set;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 

@@ -270,16 +270,20 @@ class FailoverScenarioTest {
 
         assertThat(stopAndAssessGroup().state().isPending()).isFalse();
         assertThat(assessGroups(null).get(1).state()).isEqualTo(State.REJECTED);
-        assertThat(east.workers).flatMap(worker -> worker.mirror.getStatus()).allMatch(status -> status.ageMs() < 3_000);
+        assertThat(east.workers)
+                .flatMap(worker -> worker.mirror.getStatus())
+                .allMatch(status -> status.ageMs() < 3_000);
     }
 
     @Test
     void doesNotWaitForAGroupWhoseOnlyCommitIsInvalid() {
         // Brokers accept this offset, although the Java client does not.
-north.coordinator.commitOffset("billing-1", north.getPartition("north"), new OffsetAndMetadata(0) {
-@Override
-public long offset() { return -1; }
-});
+        north.coordinator.commitOffset("billing-1", north.getPartition("north"), new OffsetAndMetadata(0) {
+            @Override
+            public long offset() {
+                return -1;
+            }
+        });
         mesh.advanceSeconds(20);
 
         FailoverReport.Group group = assessGroups(null).get(1);
@@ -313,8 +317,8 @@ public long offset() { return -1; }
     }
 
     private FailoverReport.Group assessGroup(@Nullable String source) {
-return assessGroups(source).get(0);
-}
+        return assessGroups(source).get(0);
+    }
 
     private List<FailoverReport.Group> assessGroups(@Nullable String source) {
         PositionsResponse.Builder response = PositionsResponse.newBuilder().addAllSites(SITES);
@@ -335,6 +339,8 @@ return assessGroups(source).get(0);
                                         : inspector.describeSource(group, "east")));
             }));
         });
-        return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE, answeredSites, Set.of()).createReport().groups();
+        return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE, answeredSites, Set.of())
+                .createReport()
+                .groups();
     }
 }

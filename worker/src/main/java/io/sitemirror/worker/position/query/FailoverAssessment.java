@@ -83,7 +83,9 @@ public record FailoverAssessment(
                 countPositions(local, TranslationState.CLAMPED),
                 missingRecordCount,
                 countSkippedRecords(state, local, remotes),
-                missingRecordCount != null && hasKnownRepeats(state, local, remotes) ? missingRecordCount + local.getRewoundRecordCount() : null,
+                missingRecordCount != null && hasKnownRepeats(state, local, remotes)
+                        ? missingRecordCount + local.getRewoundRecordCount()
+                        : null,
                 List.copyOf(local.getMissingTopicsList()),
                 mergeTopics(remotes, GroupSummary::getMissedTopicsList),
                 mergeTopics(remotes, GroupSummary::getUnverifiedTopicsList),
@@ -103,7 +105,8 @@ public record FailoverAssessment(
         if (hasPositions(local, TranslationState.REJECTED)) {
             return FailoverReport.State.REJECTED;
         }
-        if ((local.getPositionCountsCount() == 0 || local.getWithoutPosition()) && remotes.stream().allMatch(GroupSummary::getWithoutPosition)) {
+        if ((local.getPositionCountsCount() == 0 || local.getWithoutPosition())
+                && remotes.stream().allMatch(GroupSummary::getWithoutPosition)) {
             return FailoverReport.State.NO_POSITION;
         }
         boolean reachable = sources.stream().noneMatch(site -> isDark(site, local));
@@ -156,7 +159,8 @@ public record FailoverAssessment(
 
     private static @Nullable Long countSkippedRecords(
             FailoverReport.State state, GroupSummary local, List<GroupSummary> remotes) {
-        boolean unknown = state == FailoverReport.State.SHARE_GROUP || state == FailoverReport.State.NO_POSITION
+        boolean unknown = state == FailoverReport.State.SHARE_GROUP
+                || state == FailoverReport.State.NO_POSITION
                 || state == FailoverReport.State.CONFLICT
                 || state == FailoverReport.State.STATEFUL_STREAMS
                 || state == FailoverReport.State.CONFLICT_RESOLVED
@@ -178,9 +182,9 @@ public record FailoverAssessment(
         return unknown ? null : local.getDeletedRecordCount();
     }
 
-    private boolean hasKnownRepeats(
-            FailoverReport.State state, GroupSummary local, List<GroupSummary> remotes) {
-        return (state == FailoverReport.State.READY || state == FailoverReport.State.REWOUND
+    private boolean hasKnownRepeats(FailoverReport.State state, GroupSummary local, List<GroupSummary> remotes) {
+        return (state == FailoverReport.State.READY
+                        || state == FailoverReport.State.REWOUND
                         || state == FailoverReport.State.COPY_BEHIND
                         || state == FailoverReport.State.WOULD_SKIP)
                 && local.getWithheldPositionCount() == 0

@@ -99,7 +99,8 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
                 : groups.stream()
                         .filter(group -> group.state() != State.READY
                                 && group.state() != State.SEEDED
-                                && group.state() != State.INEXACT && group.state() != State.REWOUND
+                                && group.state() != State.INEXACT
+                                && group.state() != State.REWOUND
                                 && group.state() != State.SOURCE_UNREACHABLE)
                         .map(group -> "Group " + group.group() + " is in state " + group.state() + ".")
                         .toList();

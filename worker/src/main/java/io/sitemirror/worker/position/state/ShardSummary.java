@@ -1,11 +1,10 @@
 package io.sitemirror.worker.position.state;
-import io.sitemirror.worker.status.Readiness;
-import org.apache.kafka.common.errors.AuthorizationException;
 
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.status.Readiness;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /** Maintains a shard's status figures and per-group problems as positions change state. */
@@ -86,8 +86,12 @@ public final class ShardSummary {
             problems.report(
                     REJECTED,
                     position.group.name,
-                    "The local cluster rejected the commit of group '" + position.group.name + "' for " + position.partition + ": " + error,
-                    (error instanceof AuthorizationException ? "Grant Read on the group and the topic" : "Delete the group where it committed") + ", or list the group in groups.exclude. The commit is retried.");
+                    "The local cluster rejected the commit of group '" + position.group.name + "' for "
+                            + position.partition + ": " + error,
+                    (error instanceof AuthorizationException
+                                    ? "Grant Read on the group and the topic"
+                                    : "Delete the group where it committed")
+                            + ", or list the group in groups.exclude. The commit is retried.");
         }
         changeState(position, TranslationState.REJECTED, source);
     }
