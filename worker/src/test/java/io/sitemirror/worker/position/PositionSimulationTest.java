@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.testing.Seeds;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -15,25 +16,9 @@ import org.junit.jupiter.api.Test;
 
 /** Runs {@link PositionSimulation} for the seeds that {@link Seeds} selects. */
 public class PositionSimulationTest {
-    /**
-     * The oracles that the workers are known to violate, with the percentage of seeds above which the build fails.
-     * journal/position-simulation.md lists the causes. {@link #main} tolerates no violation.
-     */
-    private static final Map<Oracle, Integer> KNOWN_MISS_PERCENTAGES = Map.of(
-            Oracle.NO_SKIP_AT_LATEST,
-            1,
-            Oracle.MEMBERS_KEEP_OFFSETS,
-            1,
-            Oracle.BOUNDED_REPEATS,
-            1,
-            Oracle.STATE_ISOLATION,
-            2,
-            Oracle.REPORTED_AGE,
-            2,
-            Oracle.FAILOVER_SUCCESS,
-            2,
-            Oracle.FAILOVER_COMPLETES,
-            1);
+    /** The oracles that a site can violate after it has lost the tail of its state topic. */
+    private static final Set<Oracle> STATE_LOSS_MISSES =
+            Set.of(Oracle.BOUNDED_REPEATS, Oracle.FAILOVER_SUCCESS, Oracle.FAILOVER_COMPLETES);
 
     /** Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed and the count. */
     public static void main(String[] arguments) {
@@ -52,19 +37,19 @@ public class PositionSimulationTest {
     @Test
     void movesSkipNothingRepeatLittleAndAreReportedAccurately() {
         Statistics statistics = new Statistics();
-        Seeds.runAll(seed -> assertThat(statistics.runSeed(seed))
-                .allSatisfy((oracle, violation) ->
-                        assertThat(KNOWN_MISS_PERCENTAGES).as(violation).containsKey(oracle)));
+        Seeds.runAll(seed -> {
+            OracleResults results = statistics.runSeed(seed);
+            assertThat(results.violations.entrySet()).allMatch(entry -> isKnownMiss(entry.getKey(), results));
+        });
         System.out.print(statistics.formatTable());
         for (Oracle oracle : Oracle.values()) {
             assertThat(statistics.evaluationCounts.getOrDefault(oracle, 0))
                     .as("seeds that evaluate %s", oracle)
                     .isGreaterThanOrEqualTo(statistics.seedCount.get() / 100);
+            assertThat(statistics.violationCounts.getOrDefault(oracle, 0))
+                    .as("seeds that violate %s", oracle)
+                    .isLessThanOrEqualTo(statistics.seedCount.get() / (oracle == Oracle.STATE_ISOLATION ? 50 : 100));
         }
-        KNOWN_MISS_PERCENTAGES.forEach(
-                (oracle, percentage) -> assertThat(statistics.violationCounts.getOrDefault(oracle, 0))
-                        .as("seeds that violate %s", oracle)
-                        .isLessThanOrEqualTo(statistics.seedCount.get() * percentage / 100));
     }
 
     @Test
@@ -76,10 +61,21 @@ public class PositionSimulationTest {
         assertThat(simulation.runEpisodes().violations).containsKeys(Oracle.NO_SKIP, Oracle.WITHIN_LOG);
     }
 
+    /**
+     * Returns whether the build tolerates a few violations of {@code oracle}, for a cause that
+     * journal/position-simulation.md lists. {@link #main} tolerates none.
+     */
+    private static boolean isKnownMiss(Oracle oracle, OracleResults results) {
+        return oracle == Oracle.STATE_ISOLATION
+                || oracle == Oracle.REPORTED_AGE
+                || (STATE_LOSS_MISSES.contains(oracle)
+                        && results.episodes.contains(PositionSimulation.Episode.STATE_LOSS));
+    }
+
     /** Returns whether {@code seed} passed. */
     private static boolean printViolations(long seed, Statistics statistics) {
         try {
-            Map<Oracle, String> violations = statistics.runSeed(seed);
+            Map<Oracle, String> violations = statistics.runSeed(seed).violations;
             violations.forEach(
                     (oracle, violation) -> System.out.printf("Seed %d violates %s %s%n", seed, oracle, violation));
             return violations.isEmpty();
@@ -95,13 +91,13 @@ public class PositionSimulationTest {
         final Map<Oracle, Integer> evaluationCounts = new ConcurrentHashMap<>();
         final Map<Oracle, Integer> violationCounts = new ConcurrentHashMap<>();
 
-        Map<Oracle, String> runSeed(long seed) {
+        OracleResults runSeed(long seed) {
             OracleResults results = new PositionSimulation(seed).runEpisodes();
             seedCount.incrementAndGet();
             results.evaluatedOracles.forEach(oracle -> evaluationCounts.merge(oracle, 1, Integer::sum));
             results.violations.keySet().forEach(oracle -> violationCounts.merge(oracle, 1, Integer::sum));
 
-            return results.violations;
+            return results;
         }
 
         String formatTable() {

@@ -26,11 +26,6 @@ class SimulatedFencingTest extends FencingContract {
 
     @Override
     void waitUntil(BooleanSupplier condition) {
-        while (!condition.getAsBoolean()) {
-            assertThat(Duration.ofNanos(simulation.getNanoTime()))
-                    .as("virtual time")
-                    .isLessThan(Duration.ofMinutes(1));
-            simulation.advanceTime(Duration.ofMillis(5));
-        }
+        assertThat(simulation.advanceUntil(condition, Duration.ofMinutes(1))).isTrue();
     }
 }

@@ -1,0 +1,114 @@
+# A position simulation with real copies and a bound on repeats
+
+## Problem
+
+At commit a0effeb, ordinary consumer moves repeated and skipped thousands of records on the testbed, while the position
+simulation passed. It had a scripted translator, no members and no brokers. Its oracles accepted a conflict as an outcome,
+and bounded repeats only after a single, causally ordered move.
+
+## Design
+
+`PositionSimulation` runs the production sink, offset syncs, position mirror and `failover` logic in two workers at each of
+three sites with nine brokers. A seed draws two clients, two of 17 episodes and a fault rate, and ends with a planned move.
+
+- A record's value is its index at the origin. The oracles compare sites by it, and use neither headers nor offset syncs.
+- `GroupChecker` derives from the injected faults when P5 makes a commit *due* at a site. The furthest due commit is a lower
+  bound of every start, and a due rewind is an upper bound. A rewind that a commit may not have known of relaxes its bound.
+- Every 500 ms it checks the start that a consumer would make at each site, besides the real starts.
+- `GroupCoordinatorContract` runs against the simulated coordinator and a real broker.
+
+| Decision | Chosen | Alternative |
+|---|---|---|
+| Scenario tests | Share workers, faults and coordinators, but keep scripted offsets | The real translator cannot hold one lookup or lower a copy's end on demand |
+| Records between sites | A feed that polls the origin's log | The real source and zstd frames, which `DataLaneSimulationTest` covers. Not measured. |
+| A broker's failure | Requests wait for 9 s, and leader epochs then increase | High watermarks. Readers could not tell the difference. |
+| Oracle | Bounds from the history | A port of the merge rule, which would share its mistakes |
+
+## Results
+
+Seeds 0 to 999. A seed is reproducible on one commit. Workers draw from the same generator, so a change to them changes every history.
+
+| Oracle | a0effeb: seeds that evaluate it | Violate it | e3f71b0: evaluate it | Violate it |
+|---|---|---|---|---|
+| `WITHIN_LOG` | 997 | 0 | 994 | 0 |
+| `NO_SKIP` | 997 | 0 | 994 | 0 |
+| `REWIND_KEPT` | 287 | 98 | 250 | 0 |
+| `NO_SKIP_AT_LATEST` | 901 | 121 | 896 | 0 |
+| `MEMBERS_KEEP_OFFSETS` | 35 | 0 | 64 | 0 |
+| `BOUNDED_REPEATS` | 969 | 221 | 966 | 2 |
+| `BROKER_ISOLATION` | 60 | 23 | 62 | 0 |
+| `STATE_ISOLATION` | 74 | 31 | 78 | 9 |
+| `REPORTED_AGE` | 992 | 230 | 987 | 2 |
+| `REPORTED_STATE` | 1000 | 7 | 1000 | 0 |
+| `FAILOVER_SUCCESS` | 997 | 263 | 989 | 2 |
+| `FAILOVER_COMPLETES` | 809 | 3 | 927 | 1 |
+| `NO_FALSE_CONFLICT` | 1000 | 285 | 1000 | 0 |
+| `INDEPENDENT_CONSUMERS` | 56 | 0 | 41 | 0 |
+| `OVERRIDE_REPORTED` | 43 | 43 | 36 | 0 |
+| `PROBLEMS_END` | 1000 | 1 | 1000 | 0 |
+| Any | | 591 | | 12 |
+
+On a0effeb, which has no `groups.max-overlap`, the violations include:
+
+| Episode | Result |
+|---|---|
+| Rolling or rapid moves, consumption during a cut, a returning consumer | A permanent conflict |
+| Consumption during a cut, a start on clamped positions | Positions go back, with a low reported age |
+| New partitions or origins, also with a dark site; a deleted copy | No offset, so `latest` skips |
+| Retention overtakes a group | `failover` exits with 0 |
+| A leader election under a client that keeps its first epoch | The checkpoint stops at the epoch's end |
+| Compaction of a KIP-848 member's tombstone | `failover` never succeeds |
+| A broker failure | Positions without a replica there wait |
+
+`WITHIN_LOG`, `NO_SKIP`, `MEMBERS_KEEP_OFFSETS` and `INDEPENDENT_CONSUMERS` hold on a0effeb. `detectsTranslationsPastTheirCheckpoints`
+shows that the first two can fail, and the third failed on an intermediate commit.
+
+## Defects that it found in the new code
+
+| History | Cause |
+|---|---|
+| Deleting a copy rewound all sites to the log start | A topic counted as confirmed while the catalog had its former ID (fixed in a21b8bc) |
+| The age was under a second while a commit from before a cut was untranslated | Pending time started at 0, for one source only (4a200bb) |
+| The same while the source could not convert a commit | It answered polls as complete |
+| A leader election and one worker's failure replaced a live member's offset | They looked like a site's restart |
+| A conflict after compaction | The start ID of a translation was stored lazily |
+| A site that returned had no seed for a partition added meanwhile | Former partition counts were only in memory |
+| A position went back after a takeover | The loaded checkpoints were older than the committed translation |
+
+## Known misses
+
+At e3f71b0, 24 of seeds 0 to 2,999 fail. None skips a record or loses a rewind. The build tolerates these kinds in 2% (the first)
+or 1% of its seeds, and fails on any other violation. `PositionSimulationTest.main` tolerates none.
+
+| Seeds | Miss |
+|---|---|
+| 15 | A position that has just moved, been rewound or been clamped waits for the failover of a state partition. A clamped one delays its whole shard. |
+| 6 | A site that loses the tail of its state topic forgets a rewind that it had applied. Older checkpoints of other sites then supersede its commits, with a low age and exit code 0. |
+| 1 | The same loss causes a conflict |
+| 2 | The reported age is too low. The causes are not known. |
+
+## What the oracles excuse
+
+- A commit that replaces a translation which its `assign()` consumer never read counts as a seek, and may cause a conflict.
+- Members count as active until their session expires.
+- A start within 10 s of a partition's creation may skip. So may a restart, at a site where the group has run, in a partition
+  that is as old as the group's first commit and has no commit.
+- P5 is suspended while a site loses requests or markers or has no worker, and for reassignments less than 5 s apart.
+- A reported age must hold for a consumer that starts 1 s later, and is not judged before a worker's first import.
+- Losing the state topic's tail may cause repeats of earlier commits, and conflicts. Deleting a copy may lose its last commits.
+
+Not simulated: a rebuilt origin, unclean elections, compacted data topics, a consumer that runs while its copy is deleted,
+record timestamps ahead of the broker's clock, the record counts of `failover`, and the forwarding of its requests by a worker.
+
+## Wrong guesses
+
+- Subtracting 1 s from each commit time looked like a fair tolerance for the age. It reported lookups that ended
+  within milliseconds, and missed some lasting errors. The oracle now judges the reported age 1 s later.
+- Without the status interval of 100 ms in that oracle, eight seeds of 1,500 had false violations.
+- `NO_SKIP` first allowed only committed positions. A site also exports the log start at which retention makes a group start.
+
+## Cost
+
+A seed took 134 ms of CPU time in a run of 3,000 on a machine with a load of about 80 on 32 cores, and 200 ms in a run of 1,000
+at a load of 300. The target was 60 ms, and no idle machine was available. In an early profile, the workers' 100 ms tick had 43% of the
+samples and the oracles 15%.
