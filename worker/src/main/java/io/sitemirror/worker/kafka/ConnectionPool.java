@@ -1,5 +1,8 @@
 package io.sitemirror.worker.kafka;
 
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,9 +13,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects among the connections of one range. A broker handles the requests of a connection serially, including the
- * wait for a failed replica, so a request queues only behind those with the same key. Otherwise it waits here for the
- * first idle connection. A connection is used only if all lower ones are busy.
+ * Gives each request an idle connection of one range, the lowest first. A broker handles the requests of a connection
+ * serially, including the wait for a failed replica, so requests queue here instead.
  */
 public final class ConnectionPool {
     /** A connection for one request. */
@@ -26,78 +28,43 @@ public final class ConnectionPool {
         }
     }
 
-    private static final class Slot {
-        final int connectionIndex;
+private final Map<Integer, BrokerConnections> brokers = new HashMap<>();
+private final ConnectionRange range;
 
-        @Nullable
-        Object key;
+public ConnectionPool(ConnectionRange range) { this.range = range; }
 
-        int requestCount;
+/** Calls {@code sender}, now or later. Requests with equal keys wait for the same replicas. */
+public void acquireConnection(int brokerId, Object key, Consumer<Lease> sender) {
+BrokerConnections connections = getConnections(brokerId);
+connections.waitingRequests.computeIfAbsent(key, unused -> new ArrayDeque<>()).add(sender);
+connections.startRequests(); }
 
-        Slot(int connectionIndex) {
-            this.connectionIndex = connectionIndex;
-        }
-    }
+/** Returns whether a key that has a connection would get another. */
+public boolean hasIdleConnection(int brokerId) { return getConnections(brokerId).hasUnreservedConnection(); }
 
-    private record BrokerSlots(List<Slot> slots, Map<Object, List<Consumer<Lease>>> waitingRequests) {}
+private BrokerConnections getConnections(int brokerId) { return brokers.computeIfAbsent(brokerId, unused -> new BrokerConnections()); }
 
-    private final Map<Integer, BrokerSlots> brokers = new HashMap<>();
-    private final ConnectionRange range;
+private final class BrokerConnections {
+private final Map<Object, Deque<Consumer<Lease>>> waitingRequests = new LinkedHashMap<>();
+private final Map<Object, Integer> busyCountsByKey = new HashMap<>();
+private final BitSet busyIndexes = new BitSet();
 
-    public ConnectionPool(ConnectionRange range) {
-        this.range = range;
-    }
+/** A sixth is reserved for keys without a connection, so that one stalled key cannot take all. */
+boolean hasUnreservedConnection() { return getIdleCount() > range.getCount() / 6; }
 
-    /** Calls {@code sender}, now or later. Requests with equal keys wait for the same replicas. */
-    public void acquireConnection(int brokerId, Object key, Consumer<Lease> sender) {
-        BrokerSlots broker = getSlots(brokerId);
-        Slot own = null;
-        Slot idle = null;
-        for (Slot slot : broker.slots()) {
-            if (slot.requestCount == 0) {
-                idle = idle == null ? slot : idle;
-            } else if (key.equals(slot.key)
-                    // While others wait, the key's further connections drain.
-                    && (own == null
-                            || (slot.requestCount < own.requestCount
-                                    && broker.waitingRequests().isEmpty()))) {
-                own = slot;
-            }
-        }
-        Slot selected = own == null || hasIdleConnection(brokerId) ? idle : own;
-        if (selected == null) {
-            broker.waitingRequests()
-                    .computeIfAbsent(key, unused -> new ArrayList<>())
-                    .add(sender);
-        } else {
-            startRequest(broker, selected, key, sender);
-        }
-    }
+void startRequests() { for (Object key = findNextKey(); key != null; key = findNextKey()) { startRequest(key); } }
 
-    /** Returns whether more connections are idle than the sixth that is reserved for keys without one. */
-    public boolean hasIdleConnection(int brokerId) {
-        int idleCount = 0;
-        for (Slot slot : getSlots(brokerId).slots()) {
-            idleCount += slot.requestCount == 0 ? 1 : 0;
-        }
-        return idleCount > range.getCount() / 6;
-    }
+private int getIdleCount() { return range.getCount() - busyIndexes.cardinality(); }
 
-    private static void startRequest(BrokerSlots broker, Slot slot, Object key, Consumer<Lease> sender) {
-        slot.key = key;
-        slot.requestCount++;
-        sender.accept(new Lease(slot.connectionIndex, () -> {
-            if (--slot.requestCount == 0 && !broker.waitingRequests().isEmpty()) {
-                Object nextKey = broker.waitingRequests().keySet().iterator().next();
-                Objects.requireNonNull(broker.waitingRequests().remove(nextKey))
-                        .forEach(next -> startRequest(broker, slot, nextKey, next));
-            }
-        }));
-    }
+private @Nullable Object findNextKey() {
+if (waitingRequests.isEmpty() || getIdleCount() <= 0) { return null; }
+for (Object key : waitingRequests.keySet()) { if (!busyCountsByKey.containsKey(key)) { return key; } }
+return hasUnreservedConnection() ? waitingRequests.keySet().iterator().next() : null; }
 
-    private BrokerSlots getSlots(int brokerId) {
-        return brokers.computeIfAbsent(
-                brokerId,
-                unused -> new BrokerSlots(range.getIndexes().mapToObj(Slot::new).toList(), new LinkedHashMap<>()));
-    }
-}
+private void startRequest(Object key) {
+Deque<Consumer<Lease>> requests = Objects.requireNonNull(waitingRequests.get(key));
+Consumer<Lease> sender = requests.remove();
+if (requests.isEmpty()) { waitingRequests.remove(key); }
+int index = busyIndexes.nextClearBit(0); busyIndexes.set(index); busyCountsByKey.merge(key, 1, Integer::sum);
+sender.accept(new Lease(range.getFirstIndex() + index, () -> { busyIndexes.clear(index); busyCountsByKey.computeIfPresent(key, (unused, count) -> count == 1 ? null : count - 1); startRequests(); })); }
+} }

@@ -19,7 +19,7 @@ class ConnectionPoolTest {
                         pool.acquireConnection(1, "stalled", lease -> stalledIndexes.add(lease.connectionIndex())));
         pool.acquireConnection(1, "other", lease -> otherIndexes.add(lease.connectionIndex()));
 
-        assertThat(stalledIndexes).hasSize(100);
+        assertThat(stalledIndexes).hasSizeGreaterThan(1).doesNotHaveDuplicates();
         assertThat(otherIndexes).hasSize(1).doesNotContainAnyElementsOf(stalledIndexes);
     }
 

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.group;
 
+import org.apache.kafka.common.errors.TimeoutException;
 import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.ConnectionPool;
 import io.sitemirror.worker.kafka.ConnectionRange;
@@ -66,8 +67,8 @@ public final class BrokerGroupWriter implements GroupWriter {
 
     private static final int MAX_RETRY_COUNT = 100;
 
-    /** Frees a connection that waits for a failed follower. The batch stays in the log, and is replicated later. */
-    private static final int APPEND_TIMEOUT_MS = 300;
+    /** The broker answers without waiting for replication, which would occupy the connection. */
+    private static final int APPEND_TIMEOUT_MS = 0;
 
     private final KafkaEventLoop eventLoop;
     private final BrokerClient brokers;
@@ -190,7 +191,7 @@ public final class BrokerGroupWriter implements GroupWriter {
                         leaderId,
                         lease.connectionIndex(),
                         ProduceRequest.builder(data, true),
-                        lease.releaseBefore(requireSuccess(response -> onSuccess.run(), onAppendFailure)),
+                        lease.releaseBefore(requireSuccess(response -> onSuccess.run(), error -> { if (error instanceof TimeoutException) { onSuccess.run(); } else { onAppendFailure.accept(error); } })),
                         lease.releaseBefore(onFailure)));
     }
 

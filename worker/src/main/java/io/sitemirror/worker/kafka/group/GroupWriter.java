@@ -46,7 +46,7 @@ public interface GroupWriter {
     void fetchMetadata(
             String group, TopicPartition partition, Consumer<String> onResult, Consumer<KafkaException> onFailure);
 
-    /** Sends {@code batch} once, with {@code acks=all}. */
+    /** Sends {@code batch} once. It is durable only when it can be read, which may be after {@code onSuccess}. */
     void appendBatch(
             TopicPartition partition, ProduceBatch batch, Runnable onSuccess, Consumer<KafkaException> onFailure);
 

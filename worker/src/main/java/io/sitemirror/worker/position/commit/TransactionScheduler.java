@@ -18,7 +18,7 @@ import java.util.Set;
 public final class TransactionScheduler {
     private static final int MAX_TRANSACTION_COUNT = 32;
     private static final int MIN_TRANSACTION_COUNT = 3;
-    private static final int INITIAL_TRANSACTION_COUNT = 6;
+    private static final int INITIAL_TRANSACTION_COUNT = 20;
 
     /** A marker has queued if it takes longer than this, and than several replicated writes. */
     private static final long MIN_QUEUED_MARKER_NANOS = Duration.ofMillis(400).toNanos();
