@@ -3,10 +3,8 @@ package io.sitemirror.worker.kafka;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -28,43 +26,80 @@ public final class ConnectionPool {
         }
     }
 
-private final Map<Integer, BrokerConnections> brokers = new HashMap<>();
-private final ConnectionRange range;
+    private final Map<Integer, BrokerConnections> brokers = new HashMap<>();
+    private final ConnectionRange range;
 
-public ConnectionPool(ConnectionRange range) { this.range = range; }
+    public ConnectionPool(ConnectionRange range) {
+        this.range = range;
+    }
 
-/** Calls {@code sender}, now or later. Requests with equal keys wait for the same replicas. */
-public void acquireConnection(int brokerId, Object key, Consumer<Lease> sender) {
-BrokerConnections connections = getConnections(brokerId);
-connections.waitingRequests.computeIfAbsent(key, unused -> new ArrayDeque<>()).add(sender);
-connections.startRequests(); }
+    /** Calls {@code sender}, now or later. Requests with equal keys wait for the same replicas. */
+    public void acquireConnection(int brokerId, Object key, Consumer<Lease> sender) {
+        BrokerConnections connections = getConnections(brokerId);
+        connections
+                .waitingRequests
+                .computeIfAbsent(key, unused -> new ArrayDeque<>())
+                .add(sender);
+        connections.startRequests();
+    }
 
-/** Returns whether a key that has a connection would get another. */
-public boolean hasIdleConnection(int brokerId) { return getConnections(brokerId).hasUnreservedConnection(); }
+    /** Returns whether a key that has a connection would get another. */
+    public boolean hasIdleConnection(int brokerId) {
+        return getConnections(brokerId).hasUnreservedConnection();
+    }
 
-private BrokerConnections getConnections(int brokerId) { return brokers.computeIfAbsent(brokerId, unused -> new BrokerConnections()); }
+    private BrokerConnections getConnections(int brokerId) {
+        return brokers.computeIfAbsent(brokerId, unused -> new BrokerConnections());
+    }
 
-private final class BrokerConnections {
-private final Map<Object, Deque<Consumer<Lease>>> waitingRequests = new LinkedHashMap<>();
-private final Map<Object, Integer> busyCountsByKey = new HashMap<>();
-private final BitSet busyIndexes = new BitSet();
+    private final class BrokerConnections {
+        private final Map<Object, Deque<Consumer<Lease>>> waitingRequests = new LinkedHashMap<>();
+        private final Map<Object, Integer> busyCountsByKey = new HashMap<>();
+        private final BitSet busyIndexes = new BitSet();
 
-/** A sixth is reserved for keys without a connection, so that one stalled key cannot take all. */
-boolean hasUnreservedConnection() { return getIdleCount() > range.getCount() / 6; }
+        /** A sixth is reserved for keys without a connection, so that one stalled key cannot take all. */
+        boolean hasUnreservedConnection() {
+            return getIdleCount() > range.getCount() / 6;
+        }
 
-void startRequests() { for (Object key = findNextKey(); key != null; key = findNextKey()) { startRequest(key); } }
+        void startRequests() {
+            for (Object key = findNextKey(); key != null; key = findNextKey()) {
+                startRequest(key);
+            }
+        }
 
-private int getIdleCount() { return range.getCount() - busyIndexes.cardinality(); }
+        private int getIdleCount() {
+            return range.getCount() - busyIndexes.cardinality();
+        }
 
-private @Nullable Object findNextKey() {
-if (waitingRequests.isEmpty() || getIdleCount() <= 0) { return null; }
-for (Object key : waitingRequests.keySet()) { if (!busyCountsByKey.containsKey(key)) { return key; } }
-return hasUnreservedConnection() ? waitingRequests.keySet().iterator().next() : null; }
+        private @Nullable Object findNextKey() {
+            if (waitingRequests.isEmpty() || getIdleCount() <= 0) {
+                return null;
+            }
+            for (Object key : waitingRequests.keySet()) {
+                if (!busyCountsByKey.containsKey(key)) {
+                    return key;
+                }
+            }
+            return hasUnreservedConnection()
+                    ? waitingRequests.keySet().iterator().next()
+                    : null;
+        }
 
-private void startRequest(Object key) {
-Deque<Consumer<Lease>> requests = Objects.requireNonNull(waitingRequests.get(key));
-Consumer<Lease> sender = requests.remove();
-if (requests.isEmpty()) { waitingRequests.remove(key); }
-int index = busyIndexes.nextClearBit(0); busyIndexes.set(index); busyCountsByKey.merge(key, 1, Integer::sum);
-sender.accept(new Lease(range.getFirstIndex() + index, () -> { busyIndexes.clear(index); busyCountsByKey.computeIfPresent(key, (unused, count) -> count == 1 ? null : count - 1); startRequests(); })); }
-} }
+        private void startRequest(Object key) {
+            Deque<Consumer<Lease>> requests = Objects.requireNonNull(waitingRequests.get(key));
+            Consumer<Lease> sender = requests.remove();
+            if (requests.isEmpty()) {
+                waitingRequests.remove(key);
+            }
+            int index = busyIndexes.nextClearBit(0);
+            busyIndexes.set(index);
+            busyCountsByKey.merge(key, 1, Integer::sum);
+            sender.accept(new Lease(range.getFirstIndex() + index, () -> {
+                busyIndexes.clear(index);
+                busyCountsByKey.computeIfPresent(key, (unused, count) -> count == 1 ? null : count - 1);
+                startRequests();
+            }));
+        }
+    }
+}

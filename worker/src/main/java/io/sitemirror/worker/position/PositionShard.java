@@ -52,6 +52,11 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
 
     private static final long EPOCH_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** Exceeds the usual time between two transactions. */
+    private static final long LOOKUP_INTERVAL_NANOS = Duration.ofMillis(800).toNanos();
+
+    private static final int MAX_LOOKUP_POSITION_COUNT = 5_000;
+
     private sealed interface Phase {}
 
     /** Waits for the stored state and for the former owner's claim. */
@@ -92,6 +97,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     /** The local commits before this time have been passed to the converter. */
     private long conversionNanos;
 
+    private long lookupNanos;
     private boolean prepared;
     private boolean restartDetected;
     private long continuityDeadlineNanos;
@@ -111,6 +117,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         id = session.getShard();
         scheduler = context.scheduler();
         startNanos = scheduler.getNanoTime();
+        lookupNanos = startNanos;
         conversionNanos = startNanos;
         state = new ShardState(scope, scheduler, waitingPositions);
         summary = new ShardSummary(
@@ -269,6 +276,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         checkLeaderEpoch(reader);
         boolean leaderChanged = reader.getReadPosition().leaderEpoch() != progress.getReadLeaderEpoch();
         store.storeChanges(leaderChanged, () -> advanceProgress(reader), committer::skipInterval);
+        continueLookups();
         if (merged) {
             beginTransactionIfDue(committer, refreshInterval);
         } else if (!committer.hasTransaction()) {
@@ -333,6 +341,18 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         }
     }
 
+    /** A translation can need several lookups in a row, which must not each wait for a slow transaction. */
+    private void continueLookups() {
+        if (scheduler.getNanoTime() - lookupNanos >= LOOKUP_INTERVAL_NANOS) {
+            lookupNanos = scheduler.getNanoTime();
+            state.positionsToTranslate.stream()
+                    .limit(MAX_LOOKUP_POSITION_COUNT)
+                    .toList()
+                    .forEach(position -> position.getCheckpoints()
+                            .forEach(checkpoint -> planner.prefetchTranslation(position, checkpoint)));
+        }
+    }
+
     private void onStateLoaded(StoredShardProgress storedProgress, Set<Long> producerIds) {
         progress = storedProgress;
         if (progress.getSweepTimeMs() != 0) {
@@ -383,6 +403,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         boolean restarted =
                 Math.abs(scheduler.getCurrentTimeMillis() - progress.getRestartTimeMs()) < RESTART_WINDOW_MS;
         activity.setMinMemberLeaderEpoch(restarted ? progress.getRestartLeaderEpoch() : -1);
+        lookupNanos = scheduler.getNanoTime();
         List<Write> writes = planWrites();
         importProgress.beginTransaction(planner.getEvaluationCount(), state.positionsToTranslate.size());
         if (writes.isEmpty()) {

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.kafka.group;
 
-import org.apache.kafka.common.errors.TimeoutException;
 import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.ConnectionPool;
 import io.sitemirror.worker.kafka.ConnectionRange;
@@ -23,6 +22,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -191,7 +191,13 @@ public final class BrokerGroupWriter implements GroupWriter {
                         leaderId,
                         lease.connectionIndex(),
                         ProduceRequest.builder(data, true),
-                        lease.releaseBefore(requireSuccess(response -> onSuccess.run(), error -> { if (error instanceof TimeoutException) { onSuccess.run(); } else { onAppendFailure.accept(error); } })),
+                        lease.releaseBefore(requireSuccess(response -> onSuccess.run(), error -> {
+                            if (error instanceof TimeoutException) {
+                                onSuccess.run();
+                            } else {
+                                onAppendFailure.accept(error);
+                            }
+                        })),
                         lease.releaseBefore(onFailure)));
     }
 

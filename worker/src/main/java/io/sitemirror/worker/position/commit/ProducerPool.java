@@ -49,7 +49,7 @@ public final class ProducerPool {
 
     private final Set<String> reportedIds = new HashSet<>();
     private final Backoff stallTimeout = new Backoff(Duration.ofMillis(400), Duration.ofSeconds(30));
-    private final TransactionTimeout transactionTimeout = new TransactionTimeout();
+    private final TransactionTimeout transactionTimeout;
     private final ShardSession session;
     private final ShardClaim claim;
     private final TransactionScheduler scheduler;
@@ -59,6 +59,9 @@ public final class ProducerPool {
     /** Remains in use while a better placed ID is initialized. */
     private @Nullable ShardProducer current;
 
+    /** When the shard was last seen loading. All shards of a takeover queue for their epochs until then. */
+    private long loadingNanos;
+
     private int idCount;
     private int stallCount;
 
@@ -66,6 +69,7 @@ public final class ProducerPool {
         this.session = session;
         this.claim = claim;
         this.scheduler = scheduler;
+        transactionTimeout = new TransactionTimeout(session.getContext().scheduler());
     }
 
     public void runTick() {
@@ -88,8 +92,11 @@ public final class ProducerPool {
             idCount = currentIdCount;
             preferred = selectProducer();
         }
+        loadingNanos = claim.isAcquired() ? loadingNanos : session.getNanoTime();
         Long startNanos = preferred.findInitializationStartNanos();
-        if (startNanos != null && !stalledIds.containsKey(preferred.getIdIndex()) && isStalled(startNanos)) {
+        if (startNanos != null
+                && !stalledIds.containsKey(preferred.getIdIndex())
+                && isStalled(Math.max(startNanos, loadingNanos))) {
             replaceProducer(preferred);
         }
         producers.values().forEach(this::updateProblem);

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.commit;
 
 import io.sitemirror.worker.runtime.Backoff;
+import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 
 /**
@@ -13,25 +14,36 @@ final class TransactionTimeout {
 
     private static final Duration MAX_TIMEOUT = Duration.ofSeconds(24);
 
-    private static final int SHORT_COUNT_FOR_RESET = 5;
+    /** A takeover may follow a restart of the brokers, whose first transactions take seconds. */
+    private static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(12);
+
+    private static final long RESET_DELAY_NANOS = Duration.ofSeconds(6).toNanos();
 
     private final Backoff timeout = new Backoff(MIN_TIMEOUT, MAX_TIMEOUT);
+    private final Scheduler clock;
+    private long resetNanos;
 
-    private int shortCount;
+    TransactionTimeout(Scheduler clock) {
+        this.clock = clock;
+        recordTransaction(INITIAL_TIMEOUT.toNanos() / 2);
+    }
 
     Duration getValue() {
+        if (clock.getNanoTime() > resetNanos) {
+            timeout.reset();
+        }
         return timeout.getDelay();
     }
 
     /** Records for how long a transaction was open, whatever its outcome. */
     void recordTransaction(long openNanos) {
-        while (openNanos > timeout.getDelay().toNanos() * 3 / 4
+        long requiredNanos = openNanos * 4 / 3;
+        if (requiredNanos > MIN_TIMEOUT.toNanos()) {
+            resetNanos = clock.getNanoTime() + Math.max(RESET_DELAY_NANOS, openNanos);
+        }
+        while (requiredNanos > timeout.getDelay().toNanos()
                 && !timeout.getDelay().equals(MAX_TIMEOUT)) {
             timeout.nextDelay();
-        }
-        shortCount = openNanos < MIN_TIMEOUT.toNanos() / 2 ? shortCount + 1 : 0;
-        if (shortCount == SHORT_COUNT_FOR_RESET) {
-            timeout.reset();
         }
     }
 }
