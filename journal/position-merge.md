@@ -55,4 +55,6 @@ Exporting the first repetition of a translation replaced the adoption of a dark 
 - **Seeds are only for other sites.** A site that was dark when a partition was added left it to its dead member, and a failback skipped.
 - **A start ID can be stored lazily.** After a crash and a compaction, a moved group's commit looked like a second start. A position that has
   checkpoints now continues the root lineage when the log is read again.
+- **Only an old site makes old versions.** An old worker also stores new sites' versions without their lineage. Its successor took a past
+  move for a rewind until that site's link returned: `upgrade-test` measured an age of 17.9 s twice. A run that continues such a version now supersedes it.
 - **The code would shrink.** It grew: two vectors, timers, inferred seeds, limits and accessors outweigh the removed override counting.

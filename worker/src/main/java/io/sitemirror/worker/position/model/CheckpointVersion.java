@@ -130,10 +130,11 @@ public record CheckpointVersion(
     }
 
     public boolean supersedes(CheckpointVersion other) {
-        return !(kind == Kind.SEED && other.kind == Kind.COMMIT)
-                && !other.lineage.includes(lineage)
-                && lineage.includes(other.lineage)
-                && !isUnrelated(other);
+        if ((kind == Kind.SEED && other.kind == Kind.COMMIT) || other.continuesStoredMove(this)) {
+            return false;
+        }
+        return continuesStoredMove(other)
+                || (!other.lineage.includes(lineage) && lineage.includes(other.lineage) && !isUnrelated(other));
     }
 
     /** Returns whether two consumers each chose their own start, so that neither has read what lies between them. */
@@ -173,5 +174,10 @@ public record CheckpointVersion(
 
     private boolean replacesRun(CheckpointVersion other) {
         return lineage.rewinds().getCounter(other.site) >= other.getRun();
+    }
+
+    /** A worker of the first release stores a version without its lineage, so that a move then looks like a rewind. */
+    private boolean continuesStoredMove(CheckpointVersion other) {
+        return other.legacyOverrideCount != null && runs.includes(other.runs) && !lineage.includes(other.lineage);
     }
 }

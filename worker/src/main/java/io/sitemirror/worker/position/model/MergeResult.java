@@ -137,6 +137,7 @@ public record MergeResult(List<CheckpointVersion> winners, List<String> particip
     private static List<CheckpointVersion> findLatest(List<CheckpointVersion> versions) {
         List<CheckpointVersion> latest = new ArrayList<>(versions);
         versions.forEach(version -> latest.removeIf(version::supersedes));
-        return latest;
+        // Versions that have lost their lineage can form a cycle.
+        return latest.isEmpty() ? new ArrayList<>(versions) : latest;
     }
 }
