@@ -3,6 +3,41 @@
 A fault test that was wrong must be replaced by one as strict. For each range of commits, a model that wrote none of them read
 the diffs. [test-changes.md](test-changes.md) covers earlier commits.
 
+## From `a0effeb` to `75d8c9b`
+
+The verdicts are derived from the code. [position-age-check.md](position-age-check.md#independent-review) covers the testbed's check of P5.
+
+### Coverage that was lost and is restored
+
+| Change | Restored in |
+|---|---|
+| The new `PositionSimulationTest` allows 10 s where the old one required the exact position after 2 s. It also lost `detectsRemovalOfClamping`. | `ConvergenceSimulationTest`, with 100 seeds, one group and no members |
+| A returning site's unexported commit fell from 900 to 110, below the other sites' | `PositionMirrorTest` has both |
+| `CatalogCodecTest` accepted either key prefix for any entry | The prefix is exact per entry type |
+| `StallMonitorTest` was the only unit test of closing connections to a fenced broker | `FencedBrokerTest`, for queued requests |
+
+### Changes that are not as strict
+
+| Change | What can now pass |
+|---|---|
+| `PositionSimulationTest` tolerates violations; the old one tolerated none, but had neither these oracles nor state loss | `STATE_ISOLATION` in 2% of the seeds and `REPORTED_AGE` in 1%, for any cause. After a state loss, `BOUNDED_REPEATS` and both `FAILOVER` oracles in 1% each. |
+| Its oracles have exemptions | A start without an offset before one is due; a conflict after a commit that replaced an unread translation; any repeat or lost rewind before a permitted conflict. P5 restarts after a failover, instead of being extended by it. |
+| `PositionConflictTest` and the batch job of `SkipPreventionTest` shorten `max-overlap` and commit more often | A translation between independent consumers before the conflict is reported. That is the merge rule's stated cost. |
+| `ConnectionPoolTest` expects more than one lease for a stalled key instead of 100 | Requests of that key that wait. The test is newer than a0effeb. |
+
+### Changes that keep their limits
+
+| Change | Verdict |
+|---|---|
+| Both `detectsDuplicatesIf` tests disable fencing in the simulated log | The same oracle must fail, now with one partition affected instead of all. |
+| `blocksOnForeignRecordUntilDeletedOrAccepted` is removed | Copying now continues by design. `ForeignRecordTest` checks the report and the copy. |
+| The simulated coordinator commits empty transactions; the log reader reports an earlier epoch as a truncation | `BrokerTransactionClientIT` confirms the first. The second adds cases. |
+| `MissingMarkerTest` drops markers of one topic instead of three; `BrokerGroupWriterIT` has no transactional appends | Transactions no longer write to the other two. |
+| `commitBeforeAnAdoptionRewindsNoSiteThatHasItsOwn` expects 100 everywhere | Still exact; it follows from merging by progress. |
+| `ConfigConverterTest` | Transforms, filters and differing flows are refused instead of noted, and `north.pole` is now mirrored. Each is asserted. |
+| `FetchedPartitionTest`, `SiteAggregatorTest` | Another exception type; a second report, without which the estimate would be null for another reason. |
+| `BootstrapProbeIT` and `ResponsiveBrokersTest` are removed with their classes | `ClusterMetadataServiceTest` has their cases, without real sockets. |
+
 ## After `bc58c34`
 
 No bound of a promise and no condition of a violation changed. The verdicts are derived from the code, unless they name a run.
