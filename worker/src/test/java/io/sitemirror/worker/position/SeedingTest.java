@@ -78,6 +78,11 @@ class SeedingTest extends PositionScenario {
         east.setEndOffset(ORIGIN, 50);
         commitAndWait(east, 40);
         assertPositions(200, 40, 200);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(2);
+        east.setEndOffset(ORIGIN, 1_000);
+        mesh.advanceSeconds(3);
+        assertPositions(200, 200, 200);
     }
 
     @Test

@@ -211,7 +211,7 @@ public final class TranslationPlanner {
         String source = candidates.isEmpty()
                 ? site
                 : candidates.get(candidates.size() - 1).getSite();
-        if (candidates.isEmpty() || (position.hasOwnCommit() && source.equals(site))) {
+        if (candidates.isEmpty() || isOwnCommit(position, source)) {
             summary.setState(position, TranslationState.LOCAL, site, merge);
         } else if (!state.getScope().includesPartition(position.partition)) {
             summary.setState(position, TranslationState.NO_PARTITION, source, merge);
@@ -261,7 +261,7 @@ public final class TranslationPlanner {
                 && !merge.isIndependent()
                 && Objects.requireNonNullElse(position.getLineage(), Lineage.ROOT)
                         .includes(write.lineage());
-        if (position.hasOwnCommit() && source.equals(state.getScope().site())) {
+        if (isOwnCommit(position, source)) {
             state.setLineage(position, write.lineage());
             summary.setState(position, TranslationState.LOCAL, source, merge);
         } else if (position.isImported() && (followsLogStart || (position.isRewindCheckpointLost() && advance > 0))) {
@@ -274,6 +274,12 @@ public final class TranslationPlanner {
             return true;
         }
         return false;
+    }
+
+    private boolean isOwnCommit(PositionState position, String source) {
+        return position.hasOwnCommit()
+                && source.equals(state.getScope().site())
+                && !position.isBehindOwnCheckpoint(source);
     }
 
     private static TranslationState toState(LocalPosition local) {

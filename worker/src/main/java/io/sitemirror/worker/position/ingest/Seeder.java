@@ -154,23 +154,24 @@ final class Seeder {
         TreeSet<String> prefixes = subscribedTopics
                 .map(topics::get)
                 .filter(Objects::nonNull)
-                .map(topic -> TRAILING_DIGITS.matcher(topic.originName()).replaceFirst(""))
+                .map(MirrorScope.Topic::originName)
                 .collect(Collectors.toCollection(TreeSet::new));
+        List<String> shortened = new ArrayList<>();
+        prefixes.forEach(name -> shortened.add(TRAILING_DIGITS.matcher(name).replaceFirst("")));
         if (prefixes.size() > 1) {
-            prefixes.add(prefixes.first()
-                    .substring(
-                            0,
-                            Arrays.mismatch(
-                                    prefixes.first().toCharArray(),
-                                    prefixes.last().toCharArray())));
+            int commonLength = Arrays.mismatch(
+                    prefixes.first().toCharArray(), prefixes.last().toCharArray());
+            shortened.add(prefixes.first().substring(0, commonLength));
         }
+        shortened.stream()
+                .filter(prefix -> prefix.length() >= MIN_PREFIX_LENGTH)
+                .forEach(prefixes::add);
         List<String> similarTopics = new ArrayList<>();
         previousPartitionCounts.forEach((name, previousCount) -> {
             MirrorScope.Topic topic = topics.get(name);
             if (previousCount == 0
                     && topic != null
-                    && IntStream.rangeClosed(
-                                    MIN_PREFIX_LENGTH, topic.originName().length())
+                    && IntStream.rangeClosed(1, topic.originName().length())
                             .anyMatch(length ->
                                     prefixes.contains(topic.originName().substring(0, length)))) {
                 similarTopics.add(name);

@@ -306,6 +306,12 @@ public final class PositionState {
         return group.getSubscribedTopics().contains(partition.topic());
     }
 
+    /** Returns whether the group rereads a recreated copy, and has not reached the checkpoint of {@code localSite}. */
+    public boolean isBehindOwnCheckpoint(String localSite) {
+        Checkpoint own = unclamped == null ? null : findCheckpoint(localSite);
+        return own != null && own.position().equals(unclamped);
+    }
+
     public boolean hasOwnCommit() {
         return committedOffset != NO_OFFSET && !imported;
     }

@@ -326,7 +326,9 @@ public final class ShardState {
      */
     public void applyTranslation(
             PositionState position, GroupRecord.OffsetCommit commit, boolean replayed, boolean unstoredRewind) {
-        Checkpoint local = position.hasOwnCommit() ? position.findCheckpoint(scope.site()) : null;
+        Checkpoint local = position.hasOwnCommit() && !position.isBehindOwnCheckpoint(scope.site())
+                ? position.findCheckpoint(scope.site())
+                : null;
         position.prepareTranslation(replayed, unstoredRewind);
         if (local != null && !position.mergeVersions().isIndependent()) {
             setLocalCheckpoint(
@@ -367,11 +369,11 @@ public final class ShardState {
         }
         CheckpointVersion version =
                 commit.version().withDetails(commit.version().details().withConversion(converted));
-        Checkpoint own = position.getUnclamped() == null ? null : position.findCheckpoint(scope.site());
+        Checkpoint own = position.isBehindOwnCheckpoint(scope.site()) ? position.findCheckpoint(scope.site()) : null;
         // In a recreated copy, the group can start on a clamped translation of this site's own checkpoint.
         setLocalCheckpoint(
                 position,
-                own != null && own.position().equals(position.getUnclamped())
+                own != null
                         ? own.withVersion(internVersion(version))
                         : new Checkpoint(internVersion(version), converted.position(), commit.metadata()));
     }
