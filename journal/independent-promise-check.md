@@ -2,8 +2,8 @@
 
 The testbed's history checker comes from the same project as the workers, so it can share their mistakes. This check was
 made by a model that wrote no product code and did not read the `load` and `checker` packages. Its recorder and checker
-were written for the purpose and are not in the repository. A [second](#second-check), a [third](#third-check) and a
-[fourth check](#fourth-check) cover later commits.
+were written for the purpose and are not in the repository. A [second](#second-check), a [third](#third-check), a
+[fourth](#fourth-check) and a [fifth check](#fifth-check) cover later commits.
 
 ## Promises and checks
 
@@ -367,3 +367,64 @@ skipped, with 61,244 fetched offsets and 5,428 rewinds. The peak second was 0.92
   That shard neither translated nor exported until the broker restarted. `status` reported it and `failover` exited with 1,
   though with the inexact reason "no running worker". Afterwards 8 positions of a group that had moved twice meanwhile fell to its lower, earlier commits.
 - The cut that preceded `origin_unverified` was not repeated, so that finding remains open.
+
+## Fifth check
+
+Made by another model that wrote no product code, with new clients and a new checker, after positions began to merge by progress.
+
+    bin/sitemirror testbed up --dir D --profile small --brokers 3 --broker-property log.cleaner.backoff.ms=2000
+
+Each move has its own topics and six groups: Java 4.4.0 classic, KIP-848 with a client-side and with a broker-side pattern, `assign()`,
+transactional, and librdkafka. They keep the defaults, so `latest` and a commit every 5 s; the transactional one commits every 2 s.
+Each site also has a plain and a transactional topic, with a quarter aborted. All topics together get about 300 records/s of 1 KB.
+
+| Faults, in order | Moves |
+|---|---|
+| None, then Harbor cut for about 40 s | Rapid; rewind; an old consumer closes; new partitions, topic and origin; a copy deleted under stopped and under running groups; idle partitions; a raised position; plain subscriptions; stateful Streams; both sides of the cut; a trial run |
+| One worker killed, two paused | 15 s of overlap; there and back; planned failback |
+| East dark, then back | Unplanned, also after the overlap and after new partitions and a new topic; failback after `/ready` |
+| A Harbor broker killed, which leaves an offsets partition below `min.insync.replicas` | Planned, also of a client that commits a stale leader epoch |
+| North cut from Harbor, then rebuilt empty | A start on clamped positions and a move on; a move to the site that holds the lost records |
+| East's workers stopped while a member's tombstone is cleaned | Away while they are stopped, and a planned move back |
+
+| Promise | Check on the record |
+|---|---|
+| P1 | The slowest acknowledgement outside broker faults is reported |
+| P2, P3, P7 | Each copy's key sequence equals the saved one at both isolation levels, with the same value and partition; topic names at the end |
+| P4 | Each group receives every record that was saved after its first delivery |
+| P5 | No repeat was first delivered more than the commit interval plus 10 s before the move or outage, if the target held it 4 s before the move |
+| `failover`, `/ready?group=` | The state and each known count equal what the next consumer skips and repeats |
+| `/ready` | Within 10 s of a 200, the observer has read the plain records that were 15 s old, except from sites that the body names |
+
+**The checker can fail.** Eight alterations of the first record each added the expected failure: a dropped, duplicated, reordered,
+altered, aborted or undelivered record, an old repeat, and a repeat after exit code 0. These false alarms were corrected:
+
+- It took a copy's offset for the origin's in the rewind, and one producer reused keys.
+- It counted the rebuilt North's new copies as duplicates, and expected Harbor's records at North during the one-way cut.
+- It expected the predicted repeats of a clamped start although those records never arrived.
+- The transactional client hung in `TxnOffsetCommit` after its topic was recreated. It now replaces its producer after 15 s.
+- Two planned moves of run 3 fell into Harbor's cut and rightly exited with 1. They now wait for the link.
+
+### Results
+
+| Run | Commit | Load average on 32 vCPUs | Saved records | Moves | Lost, duplicated, reordered or altered | Slowest write | Findings |
+|---|---|---|---|---|---|---|---|
+| 1 | fba1714 | 31-127 | 101,965 | 174 | 0 | 1.2 s | 1-5 |
+| 2 | e302116 | 66-148 | 96,578 | 208 | 0 | 2.8 s | 1-6 |
+| 3 | e3f71b0 | 93-314 | 98,920 | 208 | 0 | 3.6 s | 1-7 |
+| 4 | 9a9c659 | 36-124 | 99,336 | 208 | 0 | 1.3 s | 1-5, 7 |
+
+Run 1 had no broker-side pattern, and wrote nothing at the rebuilt site. Every move that no finding names passed in every run.
+
+| | Finding | State in the last run |
+|---|---|---|
+| 1 | A suspended `assign()` consumer closes after the group has moved on. Its commit counts as a rewind: 113 to 120 repeats, after `/ready?group=` returned 200. | Open. A failback that starts with a seek writes the same log. |
+| 2 | A new topic matches a client-side pattern. The group skips all its records, up to 95. | Fixed by 64baa28 for `subscribe()` and a name that extends a subscribed one. Open for `assign()`, and for the dark site's topic, whose name has two characters. |
+| 3 | A copy is deleted under running groups. Most reread it. A KIP-848 consumer skipped 5 records in run 1. With a broker-side pattern the offsets return to the log start, and in runs 2 and 3 the restarted consumer got nothing from one partition for 27 s, for an unknown reason. | Open. Stopped groups resume exactly. |
+| 4 | After the rebuild, `verify` at Harbor says that the copies match and exits with 0. Harbor lacks records that East holds, and over 30,000 are not comparable. | Open |
+| 5 | A group that subscribes to the plain name of a topic with one origin is `ready`. It would read nothing at the target. | Open. With two origins it is refused. |
+| 6 | The group moves while East's workers are stopped and its commits are compacted. East's last commit then counts as a rewind, and replaces Harbor's: 61 and 64 repeats after exit code 0. | The rule remains. It appeared in runs 2 and 3 only. |
+| 7 | `/ready?group=` returns 200 and "ready" for a group that is clamped by about 90 records of an unreachable origin. | As failover.md specifies, but the body names neither fact |
+
+Not covered: P6, a position past the log's end, checkpoint age other than through repeats, scale, compacted topics, conflicts, `groups.latest`,
+and the five minutes after which default clients discover a new topic.
