@@ -51,5 +51,5 @@ that starts a new incarnation above offset 0 also lacks the records before that.
 a later loss covered the same offsets. Both are fixed. The remainder cannot be decided from a map, and the oracle exempts them: a point of
 divergence that a crash kept out of the syncs, and a position in a lost epoch of which the target has no record.
 
-Of seeds 0 to 3,999, seed 3077 still fails, and it is a real skip. The target held a lost tail and never learned of the truncation, because the topic was
-recreated first. The committing site had lagged behind the truncation, so it sent no gap. A fix needs the offsets at which the commit's leader epochs start.
+Of seeds 0 to 3,999, seed 3077 still failed, and it was a real skip. The target held a lost tail and never learned of the truncation, because the topic was
+recreated first. The committing site had lagged behind the truncation, so it sent no gap. [unseen-truncations.md](unseen-truncations.md) continues this and the preceding section.

@@ -55,6 +55,24 @@ class OriginGapTranslationTest extends SyncScenario {
     }
 
     @Test
+    void unknownEpochBelowTheCopyEndPassesNoRecordThatItMayHaveReplaced() {
+        assertThat(translate(new OriginPosition(origin.getTopicId(), 1, 108)))
+                .isEqualTo(new LocalPosition(1, Kind.BEFORE_GAP));
+    }
+
+    @Test
+    void unknownEpochOfAFormerIncarnationPassesNoRecordThatItMayHaveReplaced() {
+        OriginPosition position = new OriginPosition(origin.getTopicId(), 1, 500);
+        assertThat(translate(position)).isEqualTo(new LocalPosition(11, Kind.CLAMPED));
+
+        copyHistory(newStart, 0);
+
+        assertThat(translate(position)).isEqualTo(new LocalPosition(1, Kind.BEFORE_GAP));
+        assertThat(translate(newPosition, new OriginGap(position, newStart)))
+                .isEqualTo(new LocalPosition(1, Kind.BEFORE_GAP));
+    }
+
+    @Test
     void doesNotPassRecordsThatRetentionRemovedBeforeTheCommittingSiteCopiedThem() {
         recorder.recordLoss(createPosition(150));
         recorder.recordLoss(createPosition(200));

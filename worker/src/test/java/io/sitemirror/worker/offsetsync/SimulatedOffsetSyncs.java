@@ -3,6 +3,7 @@ package io.sitemirror.worker.offsetsync;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.store.BatchingSyncRecorder;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
@@ -30,9 +31,11 @@ import org.apache.kafka.common.header.Header;
 public class SimulatedOffsetSyncs implements SyncTopic, LeaderEpochs {
     public final OffsetTranslator translator;
     public final SyncRecorder recorder;
+    public final EpochMonitor epochMonitor;
     final SimulatedProcess process;
     final ProblemRegistry problems;
     final SyncStore store;
+
     private final SimulatedCluster cluster;
     private final List<Runnable> updateListeners = new ArrayList<>();
     private final Map<TopicIdPartition, Integer> leaderEpochs = new HashMap<>();
@@ -50,7 +53,9 @@ public class SimulatedOffsetSyncs implements SyncTopic, LeaderEpochs {
         requestNanos = process.getNanoTime();
         this.problems = problems;
         store = new SyncStore(process, reader, this, catalog, problems);
-        translator = new SiteTranslator(process, reader, this, store, catalog, new HeaderCache.Budget(64, 8), problems);
+        epochMonitor = new EpochMonitor(process, reader, this);
+        translator = new SiteTranslator(
+                process, reader, this, epochMonitor, store, catalog, new HeaderCache.Budget(64, 8), problems);
         recorder = new BatchingSyncRecorder(process, reader, store, problems);
     }
 

@@ -7,17 +7,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StaleLeaderEpochTest extends SyncScenario {
+    private long timestampSkewMs;
+
+    @BeforeEach
+    void startEpochMonitor() {
+        sink.epochMonitor.start(site.catalog);
+        sink.requestUpdate();
+        site.advanceSeconds(6);
+    }
+
     @Test
     void staleEpochAtTheOriginTranslatesExactly() {
         appendOriginRecords(100);
         origin.electLeader();
         appendOriginRecords(100);
 
-        assertThat(convertCommit(ORIGIN, 180, 0))
+        assertThat(convertAtSink(180))
                 .isEqualTo(new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 180), true, null));
     }
 
@@ -26,7 +39,20 @@ class StaleLeaderEpochTest extends SyncScenario {
         copy.electLeader();
         copyRecords(110, 200);
 
-        assertThat(convertCommit(COPY, 81, 0)).isEqualTo(new ConvertedCommit(createPosition(180), true, List.of()));
+        assertThat(convertAtSink(COPY, 81)).isEqualTo(new ConvertedCommit(createPosition(180), true, List.of()));
+    }
+
+    @Test
+    void staleEpochTranslatesExactlyAtAWorkerThatStartedJustBeforeTheElection() {
+        appendOriginRecords(100);
+        sink = site.startWorker();
+        sink.epochMonitor.start(site.catalog);
+        site.advanceSeconds(1);
+        origin.electLeader();
+        appendOriginRecords(100);
+
+        assertThat(convertAtSink(180))
+                .isEqualTo(new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 180), true, null));
     }
 
     @Test
@@ -37,9 +63,58 @@ class StaleLeaderEpochTest extends SyncScenario {
         origin.truncate(100);
         appendOriginRecords(100);
 
-        ConvertedCommit commit = site.translate(translator -> translator.convertCommit(ORIGIN, 150, 0, commitMs));
+        ConvertedCommit commit = convertAtSink(ORIGIN, 150, commitMs);
 
         assertThat(commit).isEqualTo(new ConvertedCommit(createPosition(150), false, null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 600})
+    void unobservedTruncationKeepsTheEpochWhateverTheRecordTimestamps(long recordAgeSeconds) {
+        appendOriginRecords(150);
+        origin.truncate(100);
+        timestampSkewMs = -1_000 * recordAgeSeconds;
+        site.advanceSeconds(recordAgeSeconds);
+        appendOriginRecords(100);
+
+        assertThat(convertCommit(ORIGIN, 150, 0)).isEqualTo(new ConvertedCommit(createPosition(150), false, null));
+    }
+
+    @Test
+    void truncationOfATailWithoutCommitsKeepsTheEpoch() {
+        appendOriginRecords(150);
+        site.advanceSeconds(6);
+        origin.truncate(100);
+        appendOriginRecords(100);
+
+        assertThat(convertAtSink(150)).isEqualTo(new ConvertedCommit(createPosition(150), false, null));
+    }
+
+    @Test
+    void truncationDuringAWorkerPauseKeepsTheEpoch() {
+        sink.process.pause();
+        appendOriginRecords(150);
+        site.advanceSeconds(15);
+        origin.truncate(100);
+        appendOriginRecords(100);
+        sink.requestUpdate();
+        site.advanceSeconds(1);
+        sink.process.resume();
+
+        assertThat(convertAtSink(150)).isEqualTo(new ConvertedCommit(createPosition(150), false, null));
+    }
+
+    @Test
+    void futureRecordTimestampsDelayAStaleEpochByAtMostFiveMinutes() {
+        timestampSkewMs = 86_400_000;
+        appendOriginRecords(100);
+        origin.electLeader();
+        appendOriginRecords(100);
+
+        assertThat(convertAtSink(180)).isEqualTo(new ConvertedCommit(createPosition(180), false, null));
+        site.advanceSeconds(300);
+        assertThat(convertAtSink(180))
+                .isEqualTo(new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 180), true, null));
     }
 
     @Test
@@ -57,19 +132,26 @@ class StaleLeaderEpochTest extends SyncScenario {
     }
 
     private ConvertedCommit convertAtSink(long offset) {
-        long timestampMs = site.scheduler.getCurrentTimeMillis();
+        return convertAtSink(ORIGIN, offset);
+    }
+
+    private ConvertedCommit convertAtSink(TopicPartition partition, long offset) {
+        return convertAtSink(partition, offset, site.scheduler.getCurrentTimeMillis());
+    }
+
+    private ConvertedCommit convertAtSink(TopicPartition partition, long offset, long timestampMs) {
         sink.requestUpdate();
-        for (int count = 0; count < 4; count++) {
-            sink.translator.convertCommit(ORIGIN, offset, 0, timestampMs);
+        for (int count = 0; count < 5; count++) {
+            sink.translator.convertCommit(partition, offset, 0, timestampMs);
             site.advanceSeconds(1);
         }
-        return sink.translator.convertCommit(ORIGIN, offset, 0, timestampMs);
+        return sink.translator.convertCommit(partition, offset, 0, timestampMs);
     }
 
     private void appendOriginRecords(int count) {
         for (int index = 0; index < count; index++) {
-            origin.appendRecords(
-                    List.of(new LogRecord(0, site.scheduler.getCurrentTimeMillis(), null, null, new Header[0])));
+            origin.appendRecords(List.of(new LogRecord(
+                    0, site.scheduler.getCurrentTimeMillis() + timestampSkewMs, null, null, new Header[0])));
         }
     }
 }

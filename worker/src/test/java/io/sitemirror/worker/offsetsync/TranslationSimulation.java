@@ -44,7 +44,7 @@ final class TranslationSimulation {
     private final Random otherCopyRandom;
 
     /** The points of divergence that the sink recorded. */
-    private final List<OriginPosition> divergences = new ArrayList<>();
+    private final List<OriginGap> divergences = new ArrayList<>();
 
     private final Set<Integer> supersededNumbers = new HashSet<>();
     /** The origin entry at each copy offset, including those that compaction or retention removed. */
@@ -216,7 +216,7 @@ final class TranslationSimulation {
         if (restart != null) {
             recorder.recordStart(restart);
             if (position != null && position.topicId().equals(restart.topicId())) {
-                divergences.add(restart);
+                divergences.add(new OriginGap(position, restart));
             }
         }
         recorder.recordLoss(OriginHistory.getLogStart(origin));
@@ -297,14 +297,22 @@ final class TranslationSimulation {
         skipped.removeAll(supersededNumbers);
         otherCopy.getRecords().forEach(entry -> skipped.remove(history.getNumber(entry)));
         OffsetMap map = translatorWorker.store.getIndex().getMap(CopyId.of(site.getIdPartition(COPY)));
-        if (!map.segments().stream().map(Segment::start).toList().containsAll(divergences)) {
-            // The syncs lost a point of divergence, which headers do not show.
-            return;
+        // A documented limit: these records are skipped if the syncs lost their point of divergence.
+        List<OriginPosition> segmentStarts =
+                map.segments().stream().map(Segment::start).toList();
+        for (OriginGap divergence : divergences) {
+            if (!segmentStarts.contains(divergence.end())) {
+                copiedEntries.values().stream()
+                        .filter(entry -> entry.isBefore(divergence.start())
+                                && entry.offset() >= divergence.end().offset())
+                        .forEach(entry -> skipped.remove(history.getNumber(entry)));
+            }
         }
         assertThat(skipped)
-                .as("records in a gap: %s, %s, %s", commit, result, map.segments())
+                .as("records in a gap: %s, %s, %s, %s", commit, result, map.segments(), divergences)
                 .isEmpty();
         if (result.kind() == LocalPosition.Kind.BEFORE_GAP
+                && !precedesUnknownDivergence(map, result.offset())
                 && !hasLaterLostEpoch(commit, copiedEntries.get(result.offset()))) {
             assertThat(otherCopy.getRecords().contains(copiedEntries.get(result.offset())))
                     .as(
@@ -312,6 +320,15 @@ final class TranslationSimulation {
                             commit, result, copiedEntries.get(result.offset()), map.segments())
                     .isFalse();
         }
+    }
+
+    /** A segment that was rebuilt from headers does not have its point of divergence. */
+    private boolean precedesUnknownDivergence(OffsetMap map, long offset) {
+        OriginPosition unknownStart =
+                new OriginPosition(copiedEntries.get(offset).topicId(), OriginPosition.UNKNOWN_EPOCH, 0);
+        return map.segments().stream()
+                .anyMatch(segment ->
+                        segment.copyOffset() > offset && segment.start().equals(unknownStart));
     }
 
     /** A copy without a record of a lost epoch cannot tell whether that epoch followed {@code record} or replaced it. */

@@ -29,6 +29,12 @@ class TranslationSimulationTest {
         new TranslationSimulation(seed).run();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {3077, 10581, 12130, 16674})
+    void skipsNoLostTailOfARecreatedOrigin(long seed) {
+        new TranslationSimulation(seed).run();
+    }
+
     @Test
     void detectsSkipsWithoutLeaderEpochValidation() {
         assertThat(LongStream.range(0, 50).mapToObj(seed -> {

@@ -57,6 +57,7 @@ final class CopyingSite extends AbstractSite {
                 mesh.config,
                 catalog,
                 worker.problems);
+        syncs.epochMonitor.start(catalog);
         // A real client refreshes its metadata when a broker rejects the leader epoch of a periodic lookup.
         worker.process.scheduleRepeatedly(Duration.ofSeconds(5), syncs::requestUpdate);
         return syncs.translator;

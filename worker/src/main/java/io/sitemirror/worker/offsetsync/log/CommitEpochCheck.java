@@ -10,14 +10,13 @@ import java.util.TreeMap;
 /**
  * Judges a commit whose offset is beyond the end of its leader epoch. Either the consumer read a tail that the log has
  * lost, or its client keeps committing the first epoch that it saw. Kafka stores no trace of a truncation, so the
- * epoch counts as stale only if the consumer can have read the present records before it committed.
+ * epoch counts as stale only if this worker saw it end without one, or if the consumer has had time to notice one.
  */
 public final class CommitEpochCheck {
     /** The default {@code max.poll.interval.ms}, within which a consumer notices a truncation. */
     private static final long TRUNCATION_NOTICE_MS = Duration.ofMinutes(5).toMillis();
 
     private static final Duration LOOKUP_EXPIRY = Duration.ofSeconds(10);
-    private static final int MAX_EPOCH_COUNT = 8;
 
     /** What a commit's leader epoch means. */
     public enum Verdict {
@@ -39,13 +38,15 @@ public final class CommitEpochCheck {
 
     private final PartitionReader reader;
     private final LocalLog log;
+    private final EpochMonitor monitor;
     private final Runnable onLookupComplete;
     private long maxCommittedOffset;
     private long unconfirmedOffset;
 
-    public CommitEpochCheck(PartitionReader reader, LocalLog log, Runnable onLookupComplete) {
+    public CommitEpochCheck(PartitionReader reader, LocalLog log, EpochMonitor monitor, Runnable onLookupComplete) {
         this.reader = reader;
         this.log = log;
+        this.monitor = monitor;
         this.onLookupComplete = onLookupComplete;
     }
 
@@ -76,35 +77,34 @@ public final class CommitEpochCheck {
         if (epochEnd == null || offset <= epochEnd.offset()) {
             return epochEnd == null ? Verdict.PENDING : Verdict.CONSISTENT;
         }
+        EpochMonitor.Observation observation = monitor.getObservation(reader.getPartition(), leaderEpoch);
+        long reachedOffset = Math.max(observation.reachedOffset(), reachedOffsets.getOrDefault(leaderEpoch, 0L));
+        if (timestampMs <= 0 || offset <= reachedOffset) {
+            return Verdict.LOST_TAIL;
+        }
         StaleCommit earlier = staleCommits.get(leaderEpoch);
         if (earlier != null && offset >= earlier.offset() && timestampMs >= earlier.timestampMs()) {
             return Verdict.STALE;
         }
-        Verdict verdict =
-                judgeByTime(offset, timestampMs, epochEnd.offset(), reachedOffsets.getOrDefault(leaderEpoch, 0L));
+        Verdict verdict = Verdict.LOST_TAIL;
+        if (timestampMs - TRUNCATION_NOTICE_MS >= observation.endedByMs()) {
+            verdict = judgeByLogEnd(offset, Long.MAX_VALUE);
+        } else if (observation.sampledUntilEnd() && reachedOffset <= epochEnd.offset()) {
+            // Producers choose record timestamps, so they count only as evidence of a lost tail.
+            verdict = judgeByLogEnd(offset, findTimestampEnd(timestampMs));
+        }
         if (verdict == Verdict.STALE) {
             putBounded(staleCommits, leaderEpoch, new StaleCommit(offset, timestampMs));
         }
         return verdict;
     }
 
-    private Verdict judgeByTime(long offset, long timestampMs, long epochEndOffset, long reachedOffset) {
-        if (timestampMs <= 0 || offset <= reachedOffset) {
-            return Verdict.LOST_TAIL;
-        }
+    private Verdict judgeByLogEnd(long offset, long endOffsetAtCommit) {
         long clampedOffset = log.clampToEnd(offset);
-        long endAtCommit = findTimestampEnd(timestampMs);
-        long endBeforeNotice = findTimestampEnd(Math.max(-1, timestampMs - TRUNCATION_NOTICE_MS));
-        if (clampedOffset == LocalLog.PENDING
-                || endAtCommit == LocalLog.PENDING
-                || endBeforeNotice == LocalLog.PENDING) {
+        if (clampedOffset == LocalLog.PENDING || endOffsetAtCommit == LocalLog.PENDING) {
             return Verdict.PENDING;
         }
-        boolean truncationSeen = reachedOffset > epochEndOffset;
-        return clampedOffset == offset
-                        && (endBeforeNotice > epochEndOffset || (endAtCommit >= offset && !truncationSeen))
-                ? Verdict.STALE
-                : Verdict.LOST_TAIL;
+        return clampedOffset == offset && endOffsetAtCommit >= offset ? Verdict.STALE : Verdict.LOST_TAIL;
     }
 
     private long findTimestampEnd(long timestampMs) {
@@ -121,7 +121,7 @@ public final class CommitEpochCheck {
     }
 
     private static <V> void putBounded(NavigableMap<Integer, V> values, int epoch, V value) {
-        if (!values.containsKey(epoch) && values.size() == MAX_EPOCH_COUNT) {
+        if (!values.containsKey(epoch) && values.size() == EpochMonitor.MAX_EPOCH_COUNT) {
             values.pollFirstEntry();
         }
         values.put(epoch, value);

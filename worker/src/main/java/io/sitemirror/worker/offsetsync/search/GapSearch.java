@@ -31,10 +31,11 @@ public final class GapSearch {
      */
     public static @Nullable LocalPosition limitTranslation(
             CopySearch search, LocalPosition translation, OriginPosition position, List<OriginGap> gaps) {
-        if (gaps.isEmpty() && search.map().segments().size() <= 1 && search.findSegmentIndex(position) == 0) {
+        GapSearch gapSearch = new GapSearch(search);
+        int segmentCount = gapSearch.countSegmentsToSearch(position);
+        if (gaps.isEmpty() && segmentCount == 0) {
             return translation;
         }
-        GapSearch gapSearch = new GapSearch(search);
         List<OriginPosition> readEnds = new ArrayList<>();
         for (OriginGap gap : gaps) {
             if (gap.start().topicId().equals(gap.end().topicId())) {
@@ -45,8 +46,7 @@ public final class GapSearch {
             readEnds.add(gap.start());
         }
         readEnds.add(position);
-        int positionIndex = search.findSegmentIndex(position);
-        for (int index = 0; index < (positionIndex < 0 ? gapSearch.segments.size() : positionIndex); index++) {
+        for (int index = 0; index < segmentCount; index++) {
             gapSearch.firstOffset = Math.min(gapSearch.firstOffset, gapSearch.findUnreachedRecord(index, readEnds));
         }
         if (gapSearch.pending) {
@@ -55,6 +55,26 @@ public final class GapSearch {
         return gapSearch.firstOffset < translation.offset()
                 ? search.log().createPosition(gapSearch.firstOffset, LocalPosition.Kind.BEFORE_GAP)
                 : translation;
+    }
+
+    /** Counts the leading segments that may hold records outside the history of {@code position}. */
+    private int countSegmentsToSearch(OriginPosition position) {
+        int index = search.findSegmentIndex(position);
+        if (index < 0) {
+            return segments.size();
+        }
+        return hasUnknownDivergence(position, index) ? index + 1 : index;
+    }
+
+    /**
+     * Returns whether {@code position} has a leader epoch that its segment never reached, and that may have replaced
+     * any of the segment's records. A copy that is only behind is excluded: its next fetch validates its end.
+     */
+    private boolean hasUnknownDivergence(OriginPosition position, int segmentIndex) {
+        OriginPosition end = search.map().getSegmentEnd(segmentIndex);
+        return end.leaderEpoch() >= 0
+                && position.leaderEpoch() > end.leaderEpoch()
+                && (position.offset() < end.offset() || segmentIndex < segments.size() - 1);
     }
 
     /** Finds a record that retention removed, or one of a lost tail, of which this copy may not have learned yet. */
@@ -82,7 +102,7 @@ public final class GapSearch {
         Uuid topicId = segments.get(index).start().topicId();
         long offset = findUnreadRecord(getTopicStart(topicId), index);
         for (OriginPosition end : readEnds) {
-            if (end.topicId().equals(topicId)) {
+            if (end.topicId().equals(topicId) && !hasUnknownDivergence(end, search.findSegmentIndex(end))) {
                 // A later history shares this segment's records only up to its points of divergence.
                 long sharedEndOffset = end.offset();
                 for (int laterIndex = search.findSegmentIndex(end); laterIndex > index; laterIndex--) {

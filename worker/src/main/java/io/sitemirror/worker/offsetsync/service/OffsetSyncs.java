@@ -11,6 +11,7 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
+import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.search.RecentRanges;
 import io.sitemirror.worker.offsetsync.store.BatchingSyncRecorder;
@@ -87,10 +88,15 @@ public final class OffsetSyncs implements AutoCloseable {
 
     /** Returns a translator for the thread of {@code callerLoop}, to which {@code reader} belongs. */
     public OffsetTranslator createTranslator(KafkaEventLoop callerLoop, LogReader reader) {
+        MetadataLeaderEpochs leaderEpochs =
+                new MetadataLeaderEpochs(callerLoop.getBrokerClient().getMetadata());
+        EpochMonitor epochMonitor = new EpochMonitor(callerLoop, reader, leaderEpochs);
+        epochMonitor.start(catalog);
         return new SiteTranslator(
                 callerLoop,
                 reader,
-                new MetadataLeaderEpochs(callerLoop.getBrokerClient().getMetadata()),
+                leaderEpochs,
+                epochMonitor,
                 store,
                 catalog,
                 new HeaderCache.Budget(MAX_CACHED_RANGE_COUNT, MAX_WINDOW_RANGE_COUNT),

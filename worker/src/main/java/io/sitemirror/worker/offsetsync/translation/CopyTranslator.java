@@ -7,6 +7,7 @@ import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.MapRecovery;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
@@ -62,11 +63,12 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     CopyTranslator(
             PartitionReader reader,
             LeaderEpochs leaderEpochs,
+            EpochMonitor epochMonitor,
             HeaderCache.Budget headerBudget,
             RemoteTopic topic,
             SyncStore store,
             OffsetTranslator.ChangeListener changeListener) {
-        super(reader, leaderEpochs, END_LOOKUP_DELAY, changeListener);
+        super(reader, leaderEpochs, epochMonitor, END_LOOKUP_DELAY, changeListener);
         this.headers = new HeaderSearch(reader, log, headerBudget, this::onLookupComplete);
         this.originTopicId = topic.origin().topicId();
         this.compacted = topic.origin().isCompacted();

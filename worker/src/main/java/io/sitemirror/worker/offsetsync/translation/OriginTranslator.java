@@ -8,6 +8,7 @@ import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import java.time.Duration;
@@ -20,8 +21,11 @@ final class OriginTranslator extends PartitionTranslator {
     private static final Duration END_LOOKUP_DELAY = Duration.ofMillis(10);
 
     OriginTranslator(
-            PartitionReader reader, LeaderEpochs leaderEpochs, OffsetTranslator.ChangeListener changeListener) {
-        super(reader, leaderEpochs, END_LOOKUP_DELAY, changeListener);
+            PartitionReader reader,
+            LeaderEpochs leaderEpochs,
+            EpochMonitor epochMonitor,
+            OffsetTranslator.ChangeListener changeListener) {
+        super(reader, leaderEpochs, epochMonitor, END_LOOKUP_DELAY, changeListener);
     }
 
     @Override

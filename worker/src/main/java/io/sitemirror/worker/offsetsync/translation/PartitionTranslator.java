@@ -7,6 +7,7 @@ import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.log.CommitEpochCheck;
+import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import java.time.Duration;
@@ -26,12 +27,13 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     PartitionTranslator(
             PartitionReader reader,
             LeaderEpochs leaderEpochs,
+            EpochMonitor epochMonitor,
             Duration endLookupDelay,
             OffsetTranslator.ChangeListener changeListener) {
         this.reader = reader;
         this.changeListener = changeListener;
         this.log = new LocalLog(reader, leaderEpochs, endLookupDelay, this);
-        this.epochCheck = new CommitEpochCheck(reader, log, this::onLookupComplete);
+        this.epochCheck = new CommitEpochCheck(reader, log, epochMonitor, this::onLookupComplete);
     }
 
     /** Converts a commit whose {@code leaderEpoch} is -1 or at most the current one. */

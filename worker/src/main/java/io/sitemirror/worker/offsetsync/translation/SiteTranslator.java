@@ -8,6 +8,7 @@ import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import io.sitemirror.worker.offsetsync.map.CopyId;
@@ -43,6 +44,7 @@ public final class SiteTranslator implements OffsetTranslator {
     private final Scheduler scheduler;
     private final LogReader reader;
     private final LeaderEpochs leaderEpochs;
+    private final EpochMonitor epochMonitor;
     private final SyncStore store;
     private final ObservableValue<TopicCatalog> catalog;
     private final HeaderCache.Budget headerBudget;
@@ -66,6 +68,7 @@ public final class SiteTranslator implements OffsetTranslator {
             Scheduler scheduler,
             LogReader reader,
             LeaderEpochs leaderEpochs,
+            EpochMonitor epochMonitor,
             SyncStore store,
             ObservableValue<TopicCatalog> catalog,
             HeaderCache.Budget headerBudget,
@@ -73,6 +76,7 @@ public final class SiteTranslator implements OffsetTranslator {
         this.scheduler = scheduler;
         this.reader = reader;
         this.leaderEpochs = leaderEpochs;
+        this.epochMonitor = epochMonitor;
         this.store = store;
         this.catalog = catalog;
         this.headerBudget = headerBudget;
@@ -179,11 +183,11 @@ public final class SiteTranslator implements OffsetTranslator {
         ChangeListener onChange = this::scheduleNotification;
         PartitionTranslator translator;
         if (remoteTopic == null) {
-            translator = new OriginTranslator(partitionReader, leaderEpochs, onChange);
+            translator = new OriginTranslator(partitionReader, leaderEpochs, epochMonitor, onChange);
         } else {
             CopyId copy = new CopyId(topicId, partition.partition());
-            CopyTranslator copyTranslator =
-                    new CopyTranslator(partitionReader, leaderEpochs, headerBudget, remoteTopic, store, onChange);
+            CopyTranslator copyTranslator = new CopyTranslator(
+                    partitionReader, leaderEpochs, epochMonitor, headerBudget, remoteTopic, store, onChange);
             copyTranslators.put(copy, copyTranslator);
             translator = copyTranslator;
             store.runWhenLoaded(store.getShard(partition), scheduler, copyTranslator::onStoreLoaded, () -> {});

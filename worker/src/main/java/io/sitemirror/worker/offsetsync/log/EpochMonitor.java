@@ -1,0 +1,180 @@
+package io.sitemirror.worker.offsetsync.log;
+
+import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples the log end of every mirrored partition by leader epoch. Kafka stores no trace of a truncation, so only these
+ * samples distinguish it from a clean leader change. All calls are on one scheduler.
+ */
+public final class EpochMonitor {
+    static final int MAX_EPOCH_COUNT = 8;
+
+    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
+
+    /** Covers the restart of a partition's only broker, during which no lookup succeeds. */
+    private static final long MAX_SAMPLE_AGE_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /**
+     * What this worker knows about a past leader epoch.
+     *
+     * @param reachedOffset the highest sampled log end
+     * @param sampledUntilEnd whether sampling was uninterrupted when the epoch ended
+     * @param endedByMs when this worker first saw a later epoch
+     */
+    record Observation(long reachedOffset, boolean sampledUntilEnd, long endedByMs) {}
+
+    private final Scheduler scheduler;
+    private final LogReader reader;
+    private final LeaderEpochs leaderEpochs;
+    private Map<TopicIdPartition, PartitionHistory> histories = new HashMap<>();
+
+    public EpochMonitor(Scheduler scheduler, LogReader reader, LeaderEpochs leaderEpochs) {
+        this.scheduler = scheduler;
+        this.reader = reader;
+        this.leaderEpochs = leaderEpochs;
+    }
+
+    /** Starts sampling the partitions of {@code catalog}, including those for which no group has committed yet. */
+    public void start(ObservableValue<TopicCatalog> catalog) {
+        catalog.subscribe(scheduler, this::applyCatalog);
+        scheduler.execute(() -> {
+            leaderEpochs.addUpdateListener(this::sampleNewEpochs);
+            scheduler.scheduleRepeatedly(
+                    SAMPLE_INTERVAL, () -> histories.values().forEach(PartitionHistory::sampleLogEnd));
+        });
+    }
+
+    Observation getObservation(TopicIdPartition partition, int leaderEpoch) {
+        PartitionHistory history = histories.get(partition);
+        return history == null ? new Observation(0, false, Long.MAX_VALUE) : history.getObservation(leaderEpoch);
+    }
+
+    private void applyCatalog(TopicCatalog catalog) {
+        Map<TopicIdPartition, PartitionHistory> previous = histories;
+        histories = new HashMap<>();
+        catalog.exportedTopics()
+                .forEach((name, topic) -> moveHistories(previous, name, topic.topicId(), topic.partitionCount()));
+        catalog.remoteTopics()
+                .forEach((name, topic) -> moveHistories(previous, name, topic.topicId(), topic.partitionCount()));
+        previous.forEach((partition, history) -> {
+            if (history.lookup != null) {
+                history.lookup.cancel();
+            }
+            if (!catalog.exportedTopics().containsKey(partition.topic())
+                    && !catalog.remoteTopics().containsKey(partition.topic())) {
+                leaderEpochs.removeTopic(partition.topic());
+            }
+        });
+        sampleNewEpochs();
+        if (histories.values().stream().anyMatch(history -> history.epochs.isEmpty())) {
+            leaderEpochs.requestUpdate();
+        }
+    }
+
+    private void sampleNewEpochs() {
+        for (PartitionHistory history : histories.values()) {
+            if (history.requestedEpoch != leaderEpochs.getLeaderEpoch(history.partition)) {
+                history.sampleLogEnd();
+            }
+        }
+    }
+
+    /** Moves the histories of {@code topic} out of {@code previous}, and creates the missing ones. */
+    private void moveHistories(
+            Map<TopicIdPartition, PartitionHistory> previous, String topic, Uuid topicId, int partitionCount) {
+        for (int index = 0; index < partitionCount; index++) {
+            histories.computeIfAbsent(new TopicIdPartition(topicId, index, topic), partition -> {
+                PartitionHistory history = previous.remove(partition);
+                return history == null ? new PartitionHistory(partition) : history;
+            });
+        }
+    }
+
+    private static final class EpochSamples {
+        final long firstSeenMs;
+        long reachedOffset;
+        long sampleNanos;
+        /** Whether the last sample is recent. It keeps its value once the epoch has ended. */
+        boolean recent;
+
+        EpochSamples(long firstSeenMs) {
+            this.firstSeenMs = firstSeenMs;
+        }
+    }
+
+    private final class PartitionHistory {
+        private final TopicIdPartition partition;
+        private final NavigableMap<Integer, EpochSamples> epochs = new TreeMap<>();
+        private long updateNanos;
+        private int requestedEpoch = -1;
+        private @Nullable Cancellable lookup;
+
+        PartitionHistory(TopicIdPartition partition) {
+            this.partition = partition;
+        }
+
+        Observation getObservation(int leaderEpoch) {
+            updateEpoch();
+            EpochSamples samples = epochs.get(leaderEpoch);
+            Map.Entry<Integer, EpochSamples> next = epochs.higherEntry(leaderEpoch);
+            long endedByMs = next == null ? Long.MAX_VALUE : next.getValue().firstSeenMs;
+            return samples == null
+                    ? new Observation(0, false, endedByMs)
+                    : new Observation(samples.reachedOffset, samples.recent, endedByMs);
+        }
+
+        void sampleLogEnd() {
+            int leaderEpoch = updateEpoch();
+            EpochSamples samples = epochs.get(leaderEpoch);
+            if (samples == null || lookup != null) {
+                return;
+            }
+            requestedEpoch = leaderEpoch;
+            lookup = reader.findEpochEnd(
+                    partition.topicPartition(),
+                    leaderEpoch,
+                    end -> {
+                        lookup = null;
+                        // Brokers reject a lookup from outdated metadata, so the cache has the epoch of the response.
+                        if (updateEpoch() == leaderEpoch) {
+                            samples.reachedOffset = Math.max(samples.reachedOffset, end.offset());
+                            samples.sampleNanos = scheduler.getNanoTime();
+                            samples.recent = true;
+                        }
+                    },
+                    error -> {});
+        }
+
+        /** Expires the last sample, also after a pause of this worker, and returns the cached leader epoch or -1. */
+        private int updateEpoch() {
+            long nowNanos = scheduler.getNanoTime();
+            if (!epochs.isEmpty()) {
+                EpochSamples last = epochs.lastEntry().getValue();
+                last.recent &= nowNanos - last.sampleNanos <= MAX_SAMPLE_AGE_NANOS
+                        && nowNanos - updateNanos <= 2 * SAMPLE_INTERVAL.toNanos();
+            }
+            updateNanos = nowNanos;
+            int leaderEpoch = leaderEpochs.getLeaderEpoch(partition);
+            if (leaderEpoch >= 0 && !epochs.containsKey(leaderEpoch)) {
+                epochs.put(leaderEpoch, new EpochSamples(scheduler.getCurrentTimeMillis()));
+                if (epochs.size() > MAX_EPOCH_COUNT) {
+                    epochs.pollFirstEntry();
+                }
+            }
+            return leaderEpoch;
+        }
+    }
+}
