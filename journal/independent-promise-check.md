@@ -413,18 +413,20 @@ altered, aborted or undelivered record, an old repeat, and a repeat after exit c
 | 2 | e302116 | 66-148 | 96,578 | 208 | 0 | 2.8 s | 1-6 |
 | 3 | e3f71b0 | 93-314 | 98,920 | 208 | 0 | 3.6 s | 1-7 |
 | 4 | 9a9c659 | 36-124 | 99,336 | 208 | 0 | 1.3 s | 1-5, 7 |
+| 5 | d55adc3 | 48-93 | 101,144 | 208 | 0 | 1.3 s | 1-3, 5-8 |
 
 Run 1 had no broker-side pattern, and wrote nothing at the rebuilt site. Every move that no finding names passed in every run.
 
 | | Finding | State in the last run |
 |---|---|---|
 | 1 | A suspended `assign()` consumer closes after the group has moved on. Its commit counts as a rewind: 113 to 120 repeats, after `/ready?group=` returned 200. | Open. A failback that starts with a seek writes the same log. |
-| 2 | A new topic matches a client-side pattern. The group skips all its records, up to 95. | Fixed by 64baa28 for `subscribe()` and a name that extends a subscribed one. Open for `assign()`, and for the dark site's topic, whose name has two characters. |
-| 3 | A copy is deleted under running groups. Most reread it. A KIP-848 consumer skipped 5 records in run 1. With a broker-side pattern the offsets return to the log start, and in runs 2 and 3 the restarted consumer got nothing from one partition for 27 s, for an unknown reason. | Open. Stopped groups resume exactly. |
-| 4 | After the rebuild, `verify` at Harbor says that the copies match and exits with 0. Harbor lacks records that East holds, and over 30,000 are not comparable. | Open |
+| 2 | A new topic matches a client-side pattern. The group skips all its records, up to 95. | Fixed for `subscribe()` and a name that extends a subscribed one; other names were not tried. Open for `assign()`. |
+| 3 | A copy is deleted under running groups. Most reread it. A KIP-848 consumer skipped 5 records in run 1. With a broker-side pattern the offsets return to the log start, and in runs 2, 3 and 5 the restarted consumer got nothing from one partition. Run 5 showed that Kafka had not assigned it. | Open. Stopped groups resume exactly. |
+| 4 | After the rebuild, `verify` at Harbor says that the copies match and exits with 0. Harbor lacks records that East holds, and over 30,000 are not comparable. | Fixed: it exits with 1 |
 | 5 | A group that subscribes to the plain name of a topic with one origin is `ready`. It would read nothing at the target. | Open. With two origins it is refused. |
-| 6 | The group moves while East's workers are stopped and its commits are compacted. East's last commit then counts as a rewind, and replaces Harbor's: 61 and 64 repeats after exit code 0. | The rule remains. It appeared in runs 2 and 3 only. |
+| 6 | The group moves while East's workers are stopped and its commits are compacted. East's last commit then counts as a rewind, and replaces Harbor's: 61 and 64 repeats after exit code 0. | The repeats remain. `failover` now exits with 1 and counts them exactly. |
 | 7 | `/ready?group=` returns 200 and "ready" for a group that is clamped by about 90 records of an unreachable origin. | As failover.md specifies, but the body names neither fact |
+| 8 | A group reads to 41 at North and to 61 at East, and is reset to 2 there. `failover` to North counts 78 repeats in two partitions; the consumer goes back 118 records. | New in run 5. The check now expects exit code 1 after a rewind and compares the count; earlier it expected 0. |
 
 Not covered: P6, a position past the log's end, checkpoint age other than through repeats, scale, compacted topics, conflicts, `groups.latest`,
 and the five minutes after which default clients discover a new topic.
