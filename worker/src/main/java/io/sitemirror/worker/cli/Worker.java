@@ -1,4 +1,5 @@
 package io.sitemirror.worker.cli;
+import io.sitemirror.worker.position.query.FailoverReport;
 
 import io.sitemirror.worker.budget.LinkBudgets;
 import io.sitemirror.worker.config.ConfigReloader;
@@ -209,7 +210,10 @@ final class Worker {
         http.serve(
                 status,
                 groupId -> PositionsCommand.createTable(positions.getPositions(groupId)),
-                groups -> positions.planFailover(groups, null).listReadinessFailures());
+                groups -> {
+ FailoverReport report = positions.planFailover(groups, null);
+ return new HttpEndpoints.GroupReadiness.Result(report.listReadinessFailures(), report.listReadinessWarnings());
+ });
     }
 
     /** Hands the shards over and stops all components. */

@@ -20,10 +20,13 @@ public final class HttpEndpoints implements AutoCloseable {
         Table findPositions(String groupId) throws IOException, InterruptedException;
     }
 
-    /** Lists why the groups that match a pattern should not start at this site yet. */
+    /** Checks whether the groups that match a pattern can start at this site. */
     @FunctionalInterface
     public interface GroupReadiness {
-        List<String> listFailures(NamePattern groups) throws IOException, InterruptedException;
+        /** The groups can start if there are no {@code failures}. */
+        record Result(List<String> failures, List<String> warnings) {}
+
+        Result checkGroups(NamePattern groups) throws IOException, InterruptedException;
     }
 
     private final ExecutorService executor =

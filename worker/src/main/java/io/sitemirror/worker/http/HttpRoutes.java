@@ -1,4 +1,5 @@
 package io.sitemirror.worker.http;
+import java.util.stream.Collectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -102,9 +103,7 @@ final class HttpRoutes implements HttpHandler {
                     yield checkGroupReadiness(patterns);
                 }
                 Readiness readiness = new Readiness(status.collectSiteStatus().join(), getParameters(uri, "ignore"));
-                yield readiness.getFailures().isEmpty()
-                        ? Response.ofText(200, ("ready\n" + String.join("\n", readiness.getExclusions())).strip())
-                        : Response.ofText(503, String.join("\n", readiness.getFailures()));
+                yield createReadinessResponse(readiness.getFailures(), readiness.getExclusions());
             }
             case "/status" -> Response.ofJson(status.collectSiteStatus().join());
             case "/positions" -> {
@@ -127,6 +126,12 @@ final class HttpRoutes implements HttpHandler {
         };
     }
 
+    private static Response createReadinessResponse(List<String> failures, List<String> warnings) {
+        String details = (failures.isEmpty() ? warnings : failures)
+                .stream().map(ProblemRegistry::escapeControlCharacters).collect(Collectors.joining("\n"));
+        return failures.isEmpty() ? Response.ofText(200, ("ready\n" + details).strip()) : Response.ofText(503, details);
+    }
+
     private Response checkGroupReadiness(List<String> patterns) throws IOException, InterruptedException {
         if (patterns.size() > 1) {
             return Response.ofText(400, "Expected at most one 'group' parameter; join patterns with '|'.");
@@ -142,12 +147,8 @@ final class HttpRoutes implements HttpHandler {
             return Response.ofText(503, MAX_GROUP_QUERY_COUNT + " group queries are in progress; retry.");
         }
         try {
-            List<String> failures = groupReadiness.listFailures(groups).stream()
-                    .map(ProblemRegistry::escapeControlCharacters)
-                    .toList();
-            return failures.isEmpty()
-                    ? Response.ofText(200, "ready")
-                    : Response.ofText(503, String.join("\n", failures));
+            GroupReadiness.Result result = groupReadiness.checkGroups(groups);
+            return createReadinessResponse(result.failures(), result.warnings());
         } finally {
             groupQueries.release();
         }

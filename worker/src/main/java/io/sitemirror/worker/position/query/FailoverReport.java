@@ -106,6 +106,15 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
                         .toList();
     }
 
+    /** Names the groups whose start would repeat records, or might. */
+    public List<String> listReadinessWarnings() {
+        return groups.stream()
+                .filter(group -> group.state() != State.READY)
+                .map(group -> "Group %s is in state %s with %d of %d positions clamped, and may repeat records."
+                        .formatted(group.group(), group.state(), group.clampedPositionCount(), group.positionCount()))
+                .toList();
+    }
+
     /** Returns whether waiting could improve the state of any group. */
     public boolean hasPendingGroups() {
         return groups.stream().anyMatch(group -> group.state().isPending());
