@@ -1,5 +1,4 @@
 package io.sitemirror.worker.cli;
-import io.sitemirror.worker.position.query.FailoverReport;
 
 import io.sitemirror.worker.budget.LinkBudgets;
 import io.sitemirror.worker.config.ConfigReloader;
@@ -17,6 +16,7 @@ import io.sitemirror.worker.migration.CompatibilityTopics;
 import io.sitemirror.worker.migration.MirrorMakerAdopter;
 import io.sitemirror.worker.offsetsync.service.OffsetSyncs;
 import io.sitemirror.worker.position.CheckpointService;
+import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.progress.ProgressLog;
 import io.sitemirror.worker.runtime.DaemonThreads;
@@ -207,13 +207,11 @@ final class Worker {
                 problems)));
         register(new DigestService(site, config, shared.clients(), transport, membership, shared.catalog()))
                 .serve(operations);
-        http.serve(
-                status,
-                groupId -> PositionsCommand.createTable(positions.getPositions(groupId)),
-                groups -> {
- FailoverReport report = positions.planFailover(groups, null);
- return new HttpEndpoints.GroupReadiness.Result(report.listReadinessFailures(), report.listReadinessWarnings());
- });
+        http.serve(status, groupId -> PositionsCommand.createTable(positions.getPositions(groupId)), groups -> {
+            FailoverReport report = positions.planFailover(groups, null);
+            return new HttpEndpoints.GroupReadiness.Result(
+                    report.listReadinessFailures(), report.listReadinessWarnings());
+        });
     }
 
     /** Hands the shards over and stops all components. */

@@ -1,5 +1,4 @@
 package io.sitemirror.worker.http;
-import java.util.stream.Collectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Answers HTTP requests. It accepts only GET and HEAD, and no path changes anything. */
 final class HttpRoutes implements HttpHandler {

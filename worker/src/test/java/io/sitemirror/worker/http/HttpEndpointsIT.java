@@ -71,7 +71,9 @@ class HttpEndpointsIT {
         endpoints.serve(
                 status,
                 groupId -> new Table(List.of("Group"), List.of(List.of(groupId))),
-                groups -> new HttpEndpoints.GroupReadiness.Result(groups.matches("billing") ? List.of() : List.of("No group matches."), List.of("Group billing may repeat records.")));
+                groups -> new HttpEndpoints.GroupReadiness.Result(
+                        groups.matches("billing") ? List.of() : List.of("No group matches."),
+                        List.of("Group billing may repeat records.")));
         problems.countLostOffsets("offsets_deleted", 1);
         problems.report("partition_blocked", "<img src=x>-0", "Too large.", "Raise the limit.");
     }
@@ -103,7 +105,9 @@ class HttpEndpointsIT {
     @Test
     void reportsTheReadinessOfGroupsWhileTheSiteIsNotReady() throws IOException {
         assertThat(sendRequest("GET /ready", "localhost")).startsWith("HTTP/1.1 503");
-        assertThat(sendRequest("GET /ready?group=bill.*", "localhost")).startsWith("HTTP/1.1 200").contains("ready\nGroup billing may repeat records.");
+        assertThat(sendRequest("GET /ready?group=bill.*", "localhost"))
+                .startsWith("HTTP/1.1 200")
+                .contains("ready\nGroup billing may repeat records.");
         assertThat(sendRequest("GET /ready?group=audit", "localhost")).startsWith("HTTP/1.1 503");
         assertThat(sendRequest("GET /ready?group=(", "localhost")).startsWith("HTTP/1.1 400");
     }

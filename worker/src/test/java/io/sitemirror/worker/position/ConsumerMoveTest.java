@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 
 /** Moves that overlap, outrun their checkpoints or meet a rewind. */
@@ -69,6 +70,22 @@ class ConsumerMoveTest extends PositionScenario {
         east.leaveGroup(GROUP);
         mesh.advanceSeconds(10);
         assertPositions(20, 20, 20);
+    }
+
+    @Test
+    void secondResetIsARewindAlthoughItIsAboveTheFirst() {
+        commitAndWait(north, 200);
+        resetAtNorthAndWait(20);
+        commitAndWait(east, 300);
+        resetAtNorthAndWait(50);
+        mesh.advanceSeconds(10);
+        assertPositions(50, 50, 50);
+    }
+
+    private void resetAtNorthAndWait(long originOffset) {
+        north.coordinator.commitOffset(
+                GROUP, north.getPartition(ORIGIN), new OffsetAndMetadata(originOffset + north.getShift(ORIGIN)));
+        mesh.advanceSeconds(2);
     }
 
     @Test

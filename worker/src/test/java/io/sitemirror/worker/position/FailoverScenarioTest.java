@@ -79,7 +79,10 @@ class FailoverScenarioTest {
         assertThat(group.repeatedRecordCount()).isNull();
         assertThat(new FailoverReport("east", List.of("north"), List.of(group)).listReadinessFailures())
                 .isEmpty();
-        assertThat(new FailoverReport("east", List.of("north"), List.of(group)).listReadinessWarnings()).singleElement().asString().contains("SOURCE_UNREACHABLE");
+        assertThat(new FailoverReport("east", List.of("north"), List.of(group)).listReadinessWarnings())
+                .singleElement()
+                .asString()
+                .contains("SOURCE_UNREACHABLE");
         assertThat(group.checkpointAgeMs()).isBetween(20_000L, 22_000L);
     }
 

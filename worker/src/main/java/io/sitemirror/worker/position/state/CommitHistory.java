@@ -16,10 +16,13 @@ public final class CommitHistory {
     private static final long MIN_INTERVAL_TOLERANCE_MS = 1_000;
     private static final long INTERVAL_TOLERANCE_DIVISOR = 10;
     private static final int DISREGARDED_COUNT_FOR_CONFLICT = 2;
+    private static final int MAX_CONSECUTIVE_RESET_COUNT = 4;
 
     private long offset = PositionState.NO_OFFSET;
     private long timeMs;
-    private boolean hasLeaderEpoch;
+
+    /** How many more changes of the offset may lack a leader epoch before the consumer is taken to commit none. */
+    private int remainingResetCount;
 
     /** The time between the last two commits if it is a slow interval, otherwise 0. */
     private int slowIntervalMs;
@@ -39,8 +42,9 @@ public final class CommitHistory {
         return timeMs;
     }
 
+    /** Returns whether the consumer commits leader epochs, so that a commit without one is an operator's reset. */
     boolean hasLeaderEpoch() {
-        return hasLeaderEpoch;
+        return remainingResetCount > 0;
     }
 
     public boolean hasSlowInterval() {
@@ -63,8 +67,12 @@ public final class CommitHistory {
         boolean slow = !hasMembers && intervalMs >= MIN_SLOW_INTERVAL_MS && intervalMs <= MAX_SLOW_INTERVAL_MS;
         periodic = slow && hasSlowInterval() && Math.abs(intervalMs - slowIntervalMs) <= getToleranceMs();
         slowIntervalMs = slow ? (int) intervalMs : 0;
+        if (commit.leaderEpoch() >= 0) {
+            remainingResetCount = MAX_CONSECUTIVE_RESET_COUNT;
+        } else if (commit.offset() != offset) {
+            remainingResetCount = Math.max(0, remainingResetCount - 1);
+        }
         offset = commit.offset();
-        hasLeaderEpoch = commit.leaderEpoch() >= 0;
         timeMs = newTimeMs;
     }
 
@@ -90,6 +98,7 @@ public final class CommitHistory {
         stored.setCommitTimeMs(timeMs)
                 .setSlowIntervalMs(slowIntervalMs)
                 .setPeriodic(periodic)
+                .setRemainingResetCount(remainingResetCount)
                 .setOverrideCount(disregardedCount)
                 .setApplicationOffsetDelta(offset - stored.getCommittedOffset());
     }
@@ -98,6 +107,7 @@ public final class CommitHistory {
         timeMs = stored.getCommitTimeMs();
         slowIntervalMs = stored.getSlowIntervalMs();
         periodic = stored.getPeriodic();
+        remainingResetCount = stored.getRemainingResetCount();
         disregardedCount = stored.getOverrideCount();
         offset = stored.getCommittedOffset() + stored.getApplicationOffsetDelta();
     }
