@@ -87,6 +87,34 @@ or 1% of its seeds, and fails on any other violation. `PositionSimulationTest.ma
 | 1 | The same loss causes a conflict |
 | 2 | The reported age is too low. The causes are not known. |
 
+## Wrong reports in 100,000 seeds
+
+The seeds are those of 5e3f8e6. "After" is a rerun of the failing seeds on that commit with the fixes applied.
+
+| Oracle | Before | After | Cause | Seeds |
+|---|---|---|---|---|
+| `FAILOVER_SUCCESS` | 3 | 0 | A dead member's offset at the target equalled the clamped translation, so it did not count as withheld | 99126 |
+| | 2 | 0 | The cached log start was used while its refresh waited for a failed broker. It can still be 6 s old. | 97993 |
+| | 1 | 0 | The target had neither a commit nor a seed for a partition with records | 85706 |
+| | 1 | 0 | Not traced | 64257 |
+| | 7 | 7 | They follow a violation of `REWIND_KEPT` | 8290 |
+| | 2 | 2 | After a copy's deletion and a takeover at its site, the other sites return to an older position. Probably the successor exports its stored checkpoint, because it cannot convert the replayed commits. | 31003, 79580 |
+| `REPORTED_AGE` | 23 | 0 | The source dated a replayed, unconverted commit at its takeover, and the second of two waiting commits at the first one's conversion. The latter fix alone removed one seed. | 68631, 60373 |
+| | 101 | 101 | A shard that was taken over has the age of the worker's other shards until its first import. `ProgressTracker`, which is not simulated, corrects that only if the stored age exceeds 5 s. `failover` uses the shard's own age. | 61424 |
+| | 90 | 90 | A rewind followed by the loss of the state topic's tail, as above | 61705 |
+| | 8 | 8 | A client commits a stale leader epoch. The position is reported as `diverged`, but the age is low. | 73326 |
+| | 8 | 8 | The position is `pending` with too low an age. The cause is not known. | 64052 |
+| | 16 | 16 | The causes are not known, except for 31003 above | 60004, 70427, 36391 |
+| `FAILOVER_COMPLETES` | 51 | 8 | `rewound` with 2 or 4 repeats: it counted markers and aborted records. It now compares the offsets in a copy, but cannot at the origin. | 67998 |
+| | 30 | 30 | A conflict that the other oracles permit ends as `conflict resolved`, whose documented exit code is 1 | 61839 |
+| | 13 | 13 | `would skip` with a missed topic. In the two traced seeds, a classic consumer stopped before it had read a topic of another origin. | 65632, 66098 |
+| | 4 | 4 | `copy behind` does not end. The cause is not known. | 7251 |
+| `REPORTED_STATE` | 23 | 0 | A stopped group stayed behind its own checkpoint in a recreated copy (fixed in d55adc3) | 35 |
+| A duplicate in a copy | 4 | Not fixed | All records of a copy were deleted just before a takeover, and the successor copied the last ones again. Since f8fa67c the simulation keeps the last record, so it no longer finds this. | 76771, 3212 |
+
+Keeping a position's pending time until its latest checkpoint is translated lowered 223 violations of `REPORTED_AGE` to 222.
+It was rejected, because the age would grow without bound while commits outpace lookups.
+
 ## What the oracles excuse
 
 - A commit that replaces a translation which its `assign()` consumer never read counts as a seek, and may cause a conflict.

@@ -64,7 +64,7 @@ final class GroupInspector {
             summary.putPositionCounts(
                     described.getState(), summary.getPositionCountsOrDefault(described.getState(), 0) + 1);
             summary.setMissingRecordCount(summary.getMissingRecordCount() + described.getMissingRecordCount());
-            summary.setRewoundRecordCount(summary.getRewoundRecordCount() + countRewoundRecords(position));
+            summary.setRewoundRecordCount(summary.getRewoundRecordCount() + countRewoundRecords(position, summary));
             sources.add(position.getSource());
             conflictSites.addAll(position.getConflictSites());
             if (position.getTranslationState() == TranslationState.NO_PARTITION) {
@@ -103,7 +103,7 @@ final class GroupInspector {
     }
 
     /** The late commit of an old consumer looks like a rewind, so an operator must see what it would repeat. */
-    private static long countRewoundRecords(PositionState position) {
+    private long countRewoundRecords(PositionState position, GroupSummary.Builder summary) {
         Checkpoint current = position.findCheckpoint(position.getSource());
         if (current == null
                 || !current.version().isRewind()
@@ -112,10 +112,22 @@ final class GroupInspector {
         }
         return position.getCheckpoints().stream()
                 .filter(other -> other.version().kind() == CheckpointVersion.Kind.COMMIT && other.isAtOrAfter(current))
+                .filter(other -> other.position().offset() > current.position().offset())
+                .filter(other -> mayHaveRecordsBefore(position, other, summary))
                 .mapToLong(
                         other -> other.position().offset() - current.position().offset())
                 .max()
                 .orElse(0);
+    }
+
+    /** Origin offsets that differ only by markers and aborted records have the same offset in a copy. */
+    private boolean mayHaveRecordsBefore(PositionState position, Checkpoint checkpoint, GroupSummary.Builder summary) {
+        if (!scope.includesPartition(position.partition) || scope.isOrigin(position.partition)) {
+            return true;
+        }
+        LocalPosition translation = offsets.toLocal(position.partition, checkpoint.position());
+        summary.setLookupPending(summary.getLookupPending() || translation == null);
+        return !isExactlyAt(translation, position.getCommittedOffset());
     }
 
     private boolean isTranslationWithheld(PositionState position) {
@@ -129,7 +141,11 @@ final class GroupInspector {
                 position.partition,
                 checkpoint.position(),
                 checkpoint.version().details().gaps());
-        return translation == null || translation.offset() != position.getCommittedOffset();
+        return !isExactlyAt(translation, position.getCommittedOffset());
+    }
+
+    private static boolean isExactlyAt(@Nullable LocalPosition translation, long offset) {
+        return translation != null && translation.kind() == LocalPosition.Kind.EXACT && translation.offset() == offset;
     }
 
     private GroupSummary.Builder describeActivity(GroupState group) {
@@ -192,6 +208,13 @@ final class GroupInspector {
                                     logs.hasRecordsFrom(position.partition, checkpoint.position(), group.exportNanos),
                                     summary))) {
                 summary.setSeedsExact(false);
+                if (position.getTranslationState() == TranslationState.LOCAL
+                        && position.getCommittedOffset() == PositionState.NO_OFFSET) {
+                    summary.setResetPolicyApplies(summary.getResetPolicyApplies()
+                            || resolveLookup(
+                                    logs.hasRecordsFrom(position.partition, checkpoint.position(), group.exportNanos),
+                                    summary));
+                }
             }
         }
         return summary;

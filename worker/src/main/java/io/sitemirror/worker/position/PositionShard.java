@@ -94,8 +94,8 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     private @Nullable Long barrierOffset;
 
     private long epochCheckIndex = Long.MIN_VALUE;
-    /** The local commits before this time have been passed to the converter. */
-    private long conversionNanos;
+    /** The local commits before this time have been passed to the converter. Replayed ones can have any age. */
+    private long conversionNanos = Long.MIN_VALUE;
 
     private long lookupNanos;
     private boolean prepared;
@@ -118,7 +118,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         scheduler = context.scheduler();
         startNanos = scheduler.getNanoTime();
         lookupNanos = startNanos;
-        conversionNanos = startNanos;
         state = new ShardState(scope, scheduler, waitingPositions);
         summary = new ShardSummary(
                 context.problems(),

@@ -121,6 +121,32 @@ class FailoverScenarioTest {
     }
 
     @Test
+    void isNotReadyWhileADeadMemberHoldsTheEndOfAnIncompleteCopy() {
+        east.joinGroup(GROUP, List.of("north"));
+        north.commitPosition(GROUP, "north", 200);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertThat(east.fetchPosition(GROUP, "north")).isEqualTo(80);
+        assertThat(assessGroup(null).state()).isEqualTo(State.ACTIVE_AT_TARGET);
+        assertThat(assessGroup(null).repeatedRecordCount()).isNull();
+    }
+
+    @Test
+    void reportsUnknownSkipsWhereTheTargetHasNeitherACommitNorASeed() {
+        east.joinGroup("billing-1", SimulatedMesh.SITE_NAMES);
+        east.commitPosition("billing-1", "east", 0);
+        mesh.advanceSeconds(10);
+        east.leaveGroup("billing-1");
+        mesh.advanceSeconds(10);
+
+        assertThat(east.fetchPosition("billing-1", "north")).isEqualTo(-1);
+        FailoverReport.Group group = assessGroups(null).get(1);
+        assertThat(group.state()).isEqualTo(State.SEEDED);
+        assertThat(group.skippedRecordCount()).isNull();
+    }
+
+    @Test
     void namesSubscriptionsThatWouldMissTheRemoteTopic() {
         north.joinGroup(GROUP, List.of("north"));
         mesh.advanceSeconds(1);

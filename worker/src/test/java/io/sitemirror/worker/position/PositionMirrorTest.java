@@ -147,6 +147,31 @@ class PositionMirrorTest extends PositionScenario {
     }
 
     @Test
+    void ageIncludesAReplayedCommitThatIsNotConverted() {
+        north.killWorkers();
+        north.commitPosition(GROUP, ORIGIN, 1_100);
+        mesh.advanceSeconds(20);
+        north.startWorkers();
+        mesh.advanceSeconds(5);
+        assertThat(harbor.getStatus("north")).anyMatch(status -> status.ageMs() >= 24_900);
+
+        north.setEndOffset(ORIGIN, 1_100);
+        mesh.advanceSeconds(3);
+        assertThat(harbor.getStatus("north")).allMatch(status -> status.ageMs() < 2_000);
+    }
+
+    @Test
+    void ageIncludesTheSecondOfTwoWaitingCommits() {
+        commitAndWait(north, 1_100);
+        north.commitPosition(GROUP, ORIGIN, 1_200);
+        mesh.advanceSeconds(20);
+        north.setEndOffset(ORIGIN, 1_100);
+        mesh.advanceSeconds(3);
+
+        assertThat(harbor.getStatus("north")).anyMatch(status -> status.ageMs() >= 22_900 && status.ageMs() < 24_900);
+    }
+
+    @Test
     void advancesAGroupWhoseCommitsOutpaceOffsetLookups() {
         east.lookupDelay = Duration.ofSeconds(1);
         for (int position = 101; position <= 300; position++) {

@@ -24,6 +24,10 @@ public final class LocalLog {
     private static final long AWAITED_OFFSET_EXPIRY_NANOS =
             Duration.ofMinutes(1).toNanos();
 
+    /** A refresh of the log start that takes longer than this leaves the start unknown. */
+    private static final long START_REFRESH_TIMEOUT_NANOS =
+            Duration.ofSeconds(1).toNanos();
+
     /** Receives the changes of a log. */
     public interface Listener {
         /** A pending query may now have a result. */
@@ -48,6 +52,7 @@ public final class LocalLog {
     private long startOffset = PENDING;
     private long minTranslatedOffset = Long.MAX_VALUE;
     private long endOffset;
+    private long startLookupNanos;
     private long endLookupNanos;
     private boolean startLookupPending;
     private boolean endLookupPending;
@@ -74,6 +79,13 @@ public final class LocalLog {
 
     public long getStartOffset() {
         return startOffset;
+    }
+
+    /** Returns the log start, or {@link #PENDING} while the leader does not answer its refresh. */
+    public long findRecentStartOffset() {
+        return startLookupPending && reader.getNanoTime() - startLookupNanos > START_REFRESH_TIMEOUT_NANOS
+                ? PENDING
+                : startOffset;
     }
 
     /** Applies a metadata update. If the leader epoch changed, cancels the reader's operations and returns true. */
@@ -123,6 +135,7 @@ public final class LocalLog {
             return;
         }
         startLookupPending = true;
+        startLookupNanos = reader.getNanoTime();
         reader.lookUpLogStart(offset -> {
             startLookupPending = false;
             long previousOffset = startOffset;

@@ -149,7 +149,7 @@ public final class SiteTranslator implements OffsetTranslator {
     @Override
     public long findLogStart(TopicPartition partition) {
         PartitionTranslator translator = getTranslator(partition);
-        return translator == null ? LocalLog.PENDING : translator.log.getStartOffset();
+        return translator == null ? LocalLog.PENDING : translator.log.findRecentStartOffset();
     }
 
     @Override

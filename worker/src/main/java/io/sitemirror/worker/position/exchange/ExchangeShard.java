@@ -26,7 +26,10 @@ public interface ExchangeShard {
     /** Returns the latest time at which all local commits are known to have been read. */
     long getCaughtUpNanos();
 
-    /** Returns a time before the oldest commit that was read but is no checkpoint yet, or the maximum. */
+    /**
+     * Returns a time before the oldest commit that was read but is no checkpoint yet: the minimum if that was replayed,
+     * and the maximum if there is none.
+     */
     long getOldestUnconvertedNanos();
 
     void startCatchUp();

@@ -126,9 +126,12 @@ public final class ExportSession implements ConnectionHandler {
         long completeNanos = nowNanos;
         for (ExchangeShard shard : List.copyOf(unsentPositions.keySet())) {
             if (shard.getCaughtUpNanos() > nowNanos - MAX_TAIL_LAG_NANOS && encodePositions(shard)) {
-                completeShards.set(shard.getId().index());
-                completeNanos =
-                        Math.min(completeNanos, Math.min(shard.getCaughtUpNanos(), shard.getOldestUnconvertedNanos()));
+                long unconvertedNanos = shard.getOldestUnconvertedNanos();
+                // While a replayed commit waits, the target keeps the time that the former owner reported.
+                if (unconvertedNanos != Long.MIN_VALUE) {
+                    completeShards.set(shard.getId().index());
+                    completeNanos = Math.min(completeNanos, Math.min(shard.getCaughtUpNanos(), unconvertedNanos));
+                }
             }
         }
         pollPending = false;

@@ -8,6 +8,7 @@ import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -18,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns local commits into checkpoints in origin coordinates, and seeds partitions that have no commit. */
 public final class CommitConverter {
-    /** The positions whose commits wait for a lookup, with a time before those commits, oldest first. */
+    /** The positions whose commits wait for a lookup, with a time before those commits. */
     private final Map<PositionState, Long> waitingSinceNanos = new LinkedHashMap<>();
+
+    /** For those with several waiting commits, a time before the second. */
+    private final Map<PositionState, Long> secondCommitNanos = new HashMap<>();
 
     private final Seeder seeder;
     private final ShardState state;
@@ -42,11 +46,17 @@ public final class CommitConverter {
             boolean waiting = position.group.included
                     && state.getScope().includesPartition(position.partition)
                     && !tryConvert(position, position.getUnconvertedCommit());
-            if (!waiting || tryConvert(position, position.getEarlierUnconvertedCommit())) {
+            if (!waiting) {
                 waitingSinceNanos.remove(position);
-            }
-            if (waiting) {
+                secondCommitNanos.remove(position);
+            } else if (tryConvert(position, position.getEarlierUnconvertedCommit())) {
+                waitingSinceNanos.put(
+                        position, Objects.requireNonNullElse(secondCommitNanos.remove(position), sinceNanos));
+            } else {
                 waitingSinceNanos.putIfAbsent(position, sinceNanos);
+                if (position.getEarlierUnconvertedCommit() != null) {
+                    secondCommitNanos.putIfAbsent(position, sinceNanos);
+                }
             }
         }
         seeder.seedGroups(onSeeded);
@@ -54,13 +64,17 @@ public final class CommitConverter {
 
     /** Returns a time before the oldest commit that is not converted yet, or the maximum if there is none. */
     public long getOldestWaitingNanos() {
-        for (var entries = waitingSinceNanos.entrySet().iterator(); entries.hasNext(); entries.remove()) {
+        long oldestNanos = Long.MAX_VALUE;
+        for (var entries = waitingSinceNanos.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<PositionState, Long> entry = entries.next();
-            if (entry.getKey().getUnconvertedCommit() != null) {
-                return entry.getValue();
+            if (entry.getKey().getUnconvertedCommit() == null) {
+                secondCommitNanos.remove(entry.getKey());
+                entries.remove();
+            } else {
+                oldestNanos = Math.min(oldestNanos, entry.getValue());
             }
         }
-        return Long.MAX_VALUE;
+        return oldestNanos;
     }
 
     private boolean tryConvert(PositionState position, PositionState.@Nullable LocalCommit commit) {

@@ -165,6 +165,7 @@ public record FailoverAssessment(
                 || state == FailoverReport.State.STATEFUL_STREAMS
                 || state == FailoverReport.State.CONFLICT_RESOLVED
                 || state == FailoverReport.State.PARTLY_MIRRORED
+                || local.getResetPolicyApplies()
                 || local.getGapAhead()
                 || local.getBelowLogStart()
                 || local.getLookupPending()
@@ -195,7 +196,7 @@ public record FailoverAssessment(
     }
 
     private static boolean hasInexactSeeds(GroupSummary local, List<GroupSummary> remotes) {
-        return hasPositions(local, TranslationState.SEEDED)
+        return (hasPositions(local, TranslationState.SEEDED) || local.getResetPolicyApplies())
                 && !(local.getSeedsExact() && remotes.stream().allMatch(GroupSummary::getSeedsExact));
     }
 
