@@ -58,3 +58,21 @@ Exporting the first repetition of a translation replaced the adoption of a dark 
 - **Only an old site makes old versions.** An old worker also stores new sites' versions without their lineage. Its successor took a past
   move for a rewind until that site's link returned: `upgrade-test` measured an age of 17.9 s twice. A run that continues such a version now supersedes it.
 - **The code would shrink.** It grew: two vectors, timers, inferred seeds, limits and accessors outweigh the removed override counting.
+
+## A reset that depended on the reader
+
+`DemoIT` failed twice with checkpoint ages of 23.8 and 26.6 s after North's return. The first guess, that North waited for its dead members,
+was wrong: the late group in the log had no members, and Harbor's position was too low as well.
+
+An advance without a leader epoch is a reset if no commit preceded it within 7 s. An unchanged commit did not store its time, but a snapshot
+moved the read offset past it. Positions in Harbor's topics are unchanged while its link is cut, so North's replay took the next advance for a
+rewind. That lineage was concurrent with the move's, and the lowest won at every site. `ResetDetectionTest` reproduces this and two more ways in
+which the result depended on the reader. The demo's state was not kept, so its sequence is inferred from the symptoms.
+
+| Input of the decision | Fault | Now |
+|---|---|---|
+| The time of an unchanged commit | Not stored | Stored with the next snapshot, if the consumer has no members and no leader epoch |
+| The interval between commits | Measured by read time, so a worker's pause of 3 s made a reset | Measured by record timestamps. Activity still uses the worker's clock. |
+| The leader epoch of an unchanged commit | Not stored, so a successor missed a real reset | Stored with the next snapshot |
+
+Such a consumer now causes as many state writes when it is idle as when it advances, one per block every 10 s. That cost was not measured.

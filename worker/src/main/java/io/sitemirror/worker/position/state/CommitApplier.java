@@ -43,15 +43,14 @@ public final class CommitApplier {
             position.setLineage(own == null ? Lineage.ROOT : own.lineage());
             position.clearDisplacement();
         }
-        boolean historyChanged = commit.offset() != history.getOffset();
-        boolean running =
-                position.isSubscribed() || history.hasRecentCommit(timeMs) || history.isPeriodicCommitExpected(timeMs);
+        boolean historyChanged = history.isChangedBy(commit);
+        boolean running = position.isSubscribed() || history.isRunningAt(timestampMs);
         // A reset to a higher offset is a rewind too, if the translation that it replaces was clamped or stale.
         boolean reset = commit.leaderEpoch() < 0
                 && !transactional
                 && (!running || (!position.isSubscribed() && history.hasLeaderEpoch()))
                 && commit.offset() != position.getCommittedOffset();
-        boolean disregarded = recordHistory(position, commit, timeMs);
+        boolean disregarded = recordHistory(position, commit, timestampMs, timeMs);
         if (commit.offset() == position.getCommittedOffset() && !isRepetitionExported(position, commit)) {
             if (historyChanged || isActivityStored(position)) {
                 state.requestStore(position);
@@ -81,15 +80,20 @@ public final class CommitApplier {
         state.setCommittedOffset(position, commit.offset(), commit.metadata(), false);
     }
 
-    /** A successor does not replay an unchanged commit, and would find an {@code assign()} consumer inactive. */
+    /**
+     * A successor does not replay an unchanged commit, and would find an {@code assign()} consumer inactive. It would
+     * then replace the offset, or take the next commit without a leader epoch for a reset.
+     */
     private static boolean isActivityStored(PositionState position) {
         return !position.isSubscribed()
                 && (position.getHistory().hasSlowInterval()
+                        || !position.getHistory().hasLeaderEpoch()
                         || position.getTranslationState() == TranslationState.ACTIVE);
     }
 
     /** Records {@code commit}, and returns whether it is the second in a row that disregards a translation. */
-    private static boolean recordHistory(PositionState position, GroupRecord.OffsetCommit commit, long timeMs) {
+    private static boolean recordHistory(
+            PositionState position, GroupRecord.OffsetCommit commit, long timestampMs, long timeMs) {
         CommitHistory history = position.getHistory();
         long offset = commit.offset();
         boolean conflict = false;
@@ -103,7 +107,7 @@ public final class CommitApplier {
                 history.recordDeparture();
             }
         }
-        history.recordCommit(commit, timeMs, position.isSubscribed());
+        history.recordCommit(commit, timestampMs, timeMs, position.isSubscribed());
         return conflict;
     }
 

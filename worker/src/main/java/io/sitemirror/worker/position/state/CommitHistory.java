@@ -21,6 +21,9 @@ public final class CommitHistory {
     private long offset = PositionState.NO_OFFSET;
     private long timeMs;
 
+    /** The timestamp of the last commit's record. Unlike {@link #timeMs}, it does not depend on when that was read. */
+    private long timestampMs;
+
     /** How many more changes of the offset may lack a leader epoch before the consumer is taken to commit none. */
     private int remainingResetCount;
 
@@ -61,9 +64,21 @@ public final class CommitHistory {
                 && Math.abs(nowMs - timeMs) < slowIntervalMs + Math.min(2 * getToleranceMs(), ACTIVITY_TIMEOUT_MS);
     }
 
+    /** Returns whether a commit with the record timestamp {@code newTimestampMs} is that of a running consumer. */
+    boolean isRunningAt(long newTimestampMs) {
+        long newTimeMs = timeMs + (newTimestampMs - timestampMs);
+        return hasRecentCommit(newTimeMs) || isPeriodicCommitExpected(newTimeMs);
+    }
+
+    /** Returns whether {@code commit} changes the offset or the evidence that the consumer commits leader epochs. */
+    boolean isChangedBy(GroupRecord.OffsetCommit commit) {
+        return commit.offset() != offset
+                || (commit.leaderEpoch() >= 0 && remainingResetCount != MAX_CONSECUTIVE_RESET_COUNT);
+    }
+
     /** Records a commit. The interval of a group that {@code hasMembers} is not needed, and is not measured. */
-    public void recordCommit(GroupRecord.OffsetCommit commit, long newTimeMs, boolean hasMembers) {
-        long intervalMs = newTimeMs - timeMs;
+    public void recordCommit(GroupRecord.OffsetCommit commit, long newTimestampMs, long newTimeMs, boolean hasMembers) {
+        long intervalMs = newTimestampMs - timestampMs;
         boolean slow = !hasMembers && intervalMs >= MIN_SLOW_INTERVAL_MS && intervalMs <= MAX_SLOW_INTERVAL_MS;
         periodic = slow && hasSlowInterval() && Math.abs(intervalMs - slowIntervalMs) <= getToleranceMs();
         slowIntervalMs = slow ? (int) intervalMs : 0;
@@ -74,6 +89,7 @@ public final class CommitHistory {
         }
         offset = commit.offset();
         timeMs = newTimeMs;
+        timestampMs = newTimestampMs;
     }
 
     /** Records that the consumer disregarded a translation, and returns whether that proves a conflict. */
@@ -89,6 +105,7 @@ public final class CommitHistory {
     /** Records that the next commit may be that of another consumer. */
     public void recordDeparture() {
         timeMs = 0;
+        timestampMs = 0;
         slowIntervalMs = 0;
         periodic = false;
         clearDisregardedTranslations();
@@ -96,6 +113,7 @@ public final class CommitHistory {
 
     public void writeTo(StoredPositionBlock.Position.Builder stored) {
         stored.setCommitTimeMs(timeMs)
+                .setCommitTimestampDeltaMs(timestampMs - timeMs)
                 .setSlowIntervalMs(slowIntervalMs)
                 .setPeriodic(periodic)
                 .setRemainingResetCount(remainingResetCount)
@@ -105,6 +123,7 @@ public final class CommitHistory {
 
     public void readFrom(StoredPositionBlock.Position stored) {
         timeMs = stored.getCommitTimeMs();
+        timestampMs = timeMs + stored.getCommitTimestampDeltaMs();
         slowIntervalMs = stored.getSlowIntervalMs();
         periodic = stored.getPeriodic();
         remainingResetCount = stored.getRemainingResetCount();
