@@ -29,6 +29,9 @@ final class SuiteBenchmark extends Benchmark {
     @Option(names = "--outage", paramLabel = "DURATION", description = "For recovery. Default: 120s.")
     Duration outageDuration = Duration.ofMinutes(2);
 
+    @Option(names = "--kill-worker", description = "For recovery. The worker stays down in later scenarios.")
+    boolean killWorker;
+
     private final Map<String, Benchmark> scenarios = new LinkedHashMap<>();
 
     @Override
@@ -41,6 +44,7 @@ final class SuiteBenchmark extends Benchmark {
         steady.noCpuBreakdown = noCpuBreakdown;
         RecoveryBenchmark recovery = new RecoveryBenchmark();
         recovery.outageDuration = outageDuration;
+        recovery.killWorker = killWorker;
         PositionsBenchmark positions = new PositionsBenchmark();
         positions.duration = duration;
         scenarios.put("steady", steady);
@@ -51,6 +55,10 @@ final class SuiteBenchmark extends Benchmark {
         if (!scenarios.keySet().containsAll(scenarioNames)) {
             throw new IllegalArgumentException(
                     "--scenarios must be a subset of " + scenarios.keySet() + ", but is " + scenarioNames);
+        }
+        if (killWorker && scenarioNames.contains("takeover")) {
+            throw new IllegalArgumentException(
+                    "--kill-worker needs --scenarios without takeover, which requires all workers");
         }
         scenarios.keySet().retainAll(scenarioNames);
         for (Benchmark scenario : scenarios.values()) {
