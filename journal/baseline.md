@@ -67,7 +67,7 @@ Four more runs with seed 2 followed the changes to [takeovers](takeover-cost.md)
 | `1337191` | 43.5 s | 14.2 s | The demo's own JVM had full collections in the backlog. It now uses the benchmark's collector. |
 | `b6450e7` | 51.4 s | 19.2 s | Brokers and workers needed about 30% more CPU time for the undisturbed load than in the first run, and the host withheld up to 3 vCPUs |
 
-The load no longer fitted on that host, so the figures in [performance.md](../docs/performance.md#the-demo) are from others. All four runs on otherwise idle
+The load no longer fitted on that host, so the figures in [first-release-performance.md](first-release-performance.md#the-demo) are from others. All four runs on otherwise idle
 machines held every promise: `af19da4` with 27.4 s and an age of 8.6 s, and `9f1208f` with 24.8 to 30.9 s and 7.9 to 9.6 s. The older code did not
 run the demo there, so the shares of the code and of the machine are unknown.
 
@@ -102,7 +102,7 @@ no record was skipped. RSS was sampled every 2 s.
 
 ## The suite on a contended host
 
-The [full-load suite](../docs/performance.md#full-load) ran alternately with seeds 1 to 3 while the host withheld 4 to 11 of the 32 vCPUs. The
+The [full-load suite](first-release-performance.md#full-load) ran alternately with seeds 1 to 3 while the host withheld 4 to 11 of the 32 vCPUs. The
 baseline's testbed had the current `PRECISE_LAG_BACKLOG_S`. The withheld share differs between runs, so the ratios do not measure the code. All promises
 other than P5 held.
 

@@ -44,6 +44,6 @@ The load moves its groups without stopping them, so the rest is what they proces
 2,280 to 3,030. The first run of seed 3 with the change failed: the testbed waited a fixed two minutes for `/ready`, and the backlog was still shrinking.
 It now waits while the backlog keeps halving (`12cee56`), and the table has the run after that. Wrong guess: that this timeout was ample.
 
-[On separate machines](../docs/performance.md#a-third-of-bixby), a returning group repeated 45 records instead of 2,250; the two runs differ in size. `/ready` was
+[On separate machines](first-release-performance.md#a-third-of-bixby), a returning group repeated 45 records instead of 2,250; the two runs differ in size. `/ready` was
 polled every second at each site. It changed only at the load's topic creation, at outages and at the end of their backlogs. A site was left out 41 s after it went dark:
 10 s until its copies lag, plus the timeout.

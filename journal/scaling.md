@@ -3,7 +3,7 @@
 ## Problem
 
 On loopback a broker acknowledges in under a millisecond, has one replica and never disappears silently. Bixby has 40 brokers per
-site with replication factor 3. These runs looked for what breaks there. [performance.md](../docs/performance.md#separate-machines)
+site with replication factor 3. These runs looked for what breaks there. [first-release-performance.md](first-release-performance.md#separate-machines)
 has the machines and the final figures. Each configuration ran once, and several changes landed between runs, so no gain below is
 isolated.
 
@@ -60,7 +60,7 @@ emptied, and the checker timed out with records outstanding. It had reported no 
 
 A second design made the workers the bottleneck: one vCPU each, one origin, a backlog in proportion to their number, and no reads by
 the checker during the drain. Its first attempt left the replication factor at 3, and saturated 12 brokers of 2 vCPUs at 240,000
-records/s. With one replica, 16 workers reached [636,000](../docs/performance.md#workers-per-site), so the plateau was not in the design.
+records/s. With one replica, 16 workers reached [636,000](first-release-performance.md#workers-per-site), so the plateau was not in the design.
 The series ran from 16 workers down, which gave the single worker the warmest JVM. It was still the slowest per worker; the
 cause was not isolated.
 
@@ -152,7 +152,7 @@ With two brokers per site (`989e942`), start-up, membership and the records held
   `CONCURRENT_TRANSACTIONS` for about 10 s. The lag from East to North, which has no budget, reached 15 s at p99. Two brokers for 45
   workers were probably overloaded, but they were not profiled.
 
-With eight brokers per site and `5bdfbf1`, [every promise held](../docs/performance.md#50-workers-per-site). Both changed, so the run does
+With eight brokers per site and `5bdfbf1`, [every promise held](first-release-performance.md#50-workers-per-site). Both changed, so the run does
 not tell which mattered. A run with 64 workers per site failed to get its 243 machines.
 
 ## Three two-core workers
@@ -186,7 +186,7 @@ Not changed:
 
 ### The 30-minute run
 
-[performance.md](../docs/performance.md#bixby-with-a-30-minute-outage) has the figures. Against the run of `319c980`, a site had 6 worker cores
+[first-release-performance.md](first-release-performance.md#bixby-with-a-30-minute-outage) has the figures. Against the run of `319c980`, a site had 6 worker cores
 instead of 24, recovery took 359 s instead of 418 s, and the maximum age was 21 s instead of 76 s. Open after that run:
 
 | Observation | Evidence |
@@ -201,7 +201,7 @@ instead of 24, recovery took 359 s instead of 418 s, and the maximum age was 21 
 
 ### A third of the load
 
-The first attempt at the [smaller run](../docs/performance.md#a-third-of-bixby) (`12cee56`) had three brokers of 5 vCPUs at East, and restarted the killed one after 23 s,
+The first attempt at the [smaller run](first-release-performance.md#a-third-of-bixby) (`12cee56`) had three brokers of 5 vCPUs at East, and restarted the killed one after 23 s,
 in the backlog. That repeated the mistake of too few brokers. Local writes at East took up to 120 s, and its position shards got `CONCURRENT_TRANSACTIONS` for as long.
 The load was not sustained, recovery took 138 s and the checkpoint age reached 148 s. It was still 8 to 24 s during North's outage, and the failback repeated 772,000
 records. No record was lost, duplicated or skipped, and the largest worker had 1,022 MiB. The run exposed a [gap in the checker](history-checker.md#late-clamps-and-translation-errors).
