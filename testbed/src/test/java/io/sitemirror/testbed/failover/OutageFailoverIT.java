@@ -56,7 +56,7 @@ class OutageFailoverIT extends NorthTopicFixture {
     }
 
     @Test
-    void returningSiteWithStaleCommitsDoesNotOverrideTheMove() throws Exception {
+    void returningSiteOverridesTheMoveOnlyWithAFurtherCommit() throws Exception {
         ConsumerGroup aheadAtNorth = topic.createGroup("ahead");
         for (ConsumerGroup moving : List.of(group, aheadAtNorth)) {
             moving.consumeAt(NORTH, 0, 20);
@@ -77,10 +77,11 @@ class OutageFailoverIT extends NorthTopicFixture {
 
         awaitLaterCheckpoint(NORTH, EAST);
         for (ConsumerGroup moving : List.of(group, aheadAtNorth)) {
+            int furthestValue = moving.equals(aheadAtNorth) ? 90 : 60;
             for (String site : List.of(NORTH, EAST, HARBOR)) {
-                moving.awaitPosition(site, 60, LAST_VALUE);
+                moving.awaitPosition(site, furthestValue, LAST_VALUE);
             }
-            moving.consumeAt(NORTH, 60, 100);
+            moving.consumeAt(NORTH, furthestValue, 100);
         }
     }
 
