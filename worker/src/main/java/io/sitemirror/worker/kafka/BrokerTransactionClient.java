@@ -47,12 +47,13 @@ public final class BrokerTransactionClient implements TransactionClient {
 
     private final KafkaEventLoop eventLoop;
     private final CoordinatorClient coordinators;
-    private final ConnectionPool pool = new ConnectionPool(ConnectionRange.TRANSACTION);
+    private final ConnectionPool pool;
     private final int timeoutMs;
 
     public BrokerTransactionClient(KafkaEventLoop eventLoop) {
         this.eventLoop = eventLoop;
         coordinators = new CoordinatorClient(eventLoop.getBrokerClient(), CoordinatorType.TRANSACTION);
+pool = new ConnectionPool(ConnectionRange.TRANSACTION, eventLoop.getBrokerClient());
         timeoutMs = eventLoop.getBrokerClient().getRequestTimeoutMs();
     }
 

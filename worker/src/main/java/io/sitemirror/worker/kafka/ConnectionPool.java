@@ -1,4 +1,7 @@
 package io.sitemirror.worker.kafka;
+import org.apache.kafka.common.Node;
+import java.util.function.Supplier;
+import java.util.List;
 
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -28,8 +31,14 @@ public final class ConnectionPool {
 
     private final Map<Integer, BrokerConnections> brokers = new HashMap<>();
     private final ConnectionRange range;
+    private final Supplier<List<Node>> clusterNodes;
 
-    public ConnectionPool(ConnectionRange range) {
+    public ConnectionPool(ConnectionRange range, BrokerClient client) {
+        this(range, () -> client.getMetadata().fetch().nodes());
+    }
+
+    ConnectionPool(ConnectionRange range, Supplier<List<Node>> clusterNodes) {
+        this.clusterNodes = clusterNodes;
         this.range = range;
     }
 
@@ -59,7 +68,7 @@ public final class ConnectionPool {
 
         /** A sixth is reserved for keys without a connection, so that one stalled key cannot take all. */
         boolean hasUnreservedConnection() {
-            return getIdleCount() > range.getCount() / 6;
+            return getIdleCount() > range.getCount(clusterNodes.get()) / 6;
         }
 
         void startRequests() {
@@ -69,7 +78,7 @@ public final class ConnectionPool {
         }
 
         private int getIdleCount() {
-            return range.getCount() - busyIndexes.cardinality();
+            return range.getCount(clusterNodes.get()) - busyIndexes.cardinality();
         }
 
         private @Nullable Object findNextKey() {

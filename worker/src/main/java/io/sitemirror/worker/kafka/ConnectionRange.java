@@ -1,4 +1,6 @@
 package io.sitemirror.worker.kafka;
+import org.apache.kafka.common.Node;
+import java.util.List;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -7,36 +9,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * Disjoint connection indexes for the users of one {@link BrokerClient}, so that none waits behind another's requests.
  * The counts keep a worker within 48 connections per broker; see {@code docs/broker-connections.md}.
+ * A connection carries one request at a time, so a broker that serves a whole site alone needs more.
  */
 public enum ConnectionRange {
-    PRODUCE(2),
-    BULK_PRODUCE(2),
-    UNCOMMITTED_FETCH(2),
-    COMMITTED_FETCH(4),
-    TRANSACTION(3),
-    GROUP_WRITE(12);
+    PRODUCE(2, 8),
+    BULK_PRODUCE(2, 12),
+    UNCOMMITTED_FETCH(2, 5),
+    COMMITTED_FETCH(4, 7),
+    TRANSACTION(3, 24),
+    GROUP_WRITE(12, 128);
 
     /** For metadata and lookups, which a broker answers without waiting for other brokers. */
     public static final int LOOKUP_INDEX = 0;
 
     public static final int INDEX_COUNT =
-            1 + Arrays.stream(values()).mapToInt(ConnectionRange::getCount).sum();
+            1 + Arrays.stream(values()).mapToInt(range -> range.singleBrokerCount).sum();
 
     private final int count;
+    private final int singleBrokerCount;
 
-    ConnectionRange(int count) {
+    ConnectionRange(int count, int singleBrokerCount) {
         this.count = count;
+        this.singleBrokerCount = singleBrokerCount;
     }
 
-    public int getCount() {
-        return count;
+    /** Returns how many of the range's indexes may be used, lowest first. Bootstrap addresses have negative IDs. */
+    public int getCount(List<Node> brokers) {
+        return brokers.size() == 1 && brokers.get(0).id() >= 0 ? singleBrokerCount : count;
     }
 
     public int getFirstIndex() {
         return 1
                 + Arrays.stream(values())
                         .takeWhile(range -> range != this)
-                        .mapToInt(ConnectionRange::getCount)
+                        .mapToInt(range -> range.singleBrokerCount)
                         .sum();
     }
 
@@ -46,7 +52,7 @@ public enum ConnectionRange {
     }
 
     public IntStream getIndexes() {
-        return IntStream.range(getFirstIndex(), getFirstIndex() + count);
+        return IntStream.range(getFirstIndex(), getFirstIndex() + singleBrokerCount);
     }
 
     /** A produce request must use the connection on which its leader epochs were confirmed. */

@@ -1,4 +1,5 @@
 package io.sitemirror.worker.kafka;
+import org.apache.kafka.common.Node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,9 +9,24 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ConnectionPoolTest {
+    private final List<Node> brokers = new ArrayList<>(List.of(new Node(1, "first", 9092), new Node(2, "second", 9092)));
+
+    @Test
+    void singleBrokerGetsMoreConnections() {
+        ConnectionPool pool = new ConnectionPool(ConnectionRange.GROUP_WRITE, () -> brokers);
+        List<ConnectionPool.Lease> leases = new ArrayList<>();
+        IntStream.range(0, 100).forEach(key -> pool.acquireConnection(1, key, leases::add));
+        assertThat(leases).hasSize(12);
+
+        brokers.remove(1);
+        leases.get(0).release().run();
+
+        assertThat(leases).hasSize(100);
+    }
+
     @Test
     void burstOfOneKeyLeavesConnectionsForOthers() {
-        ConnectionPool pool = new ConnectionPool(ConnectionRange.GROUP_WRITE);
+        ConnectionPool pool = new ConnectionPool(ConnectionRange.GROUP_WRITE, () -> brokers);
         List<Integer> stalledIndexes = new ArrayList<>();
         List<Integer> otherIndexes = new ArrayList<>();
 
@@ -25,8 +41,8 @@ class ConnectionPoolTest {
 
     @Test
     void requestTakesTheFirstConnectionThatBecomesIdle() {
-        ConnectionPool pool = new ConnectionPool(ConnectionRange.TRANSACTION);
-        int connectionCount = ConnectionRange.TRANSACTION.getCount();
+        ConnectionPool pool = new ConnectionPool(ConnectionRange.TRANSACTION, () -> brokers);
+        int connectionCount = ConnectionRange.TRANSACTION.getCount(brokers);
         List<ConnectionPool.Lease> leases = new ArrayList<>();
         IntStream.rangeClosed(0, connectionCount).forEach(key -> pool.acquireConnection(1, key, leases::add));
         assertThat(leases).hasSize(connectionCount);

@@ -115,7 +115,7 @@ final class FetchContext {
                     : ConnectionRange.UNCOMMITTED_FETCH;
             int firstIndex = range.getFirstIndex();
             return new Fetchers(
-                    IntStream.range(1, range.getCount())
+                    IntStream.range(1, range.getCount(metadata.fetch().nodes()))
                             .mapToObj(index -> new CatchUpFetcher(this, brokerId, firstIndex + index, isolation))
                             .toList(),
                     new TailFetcher(this, brokerId, firstIndex, isolation, tailSchedule));

@@ -73,8 +73,8 @@ public final class BrokerGroupWriter implements GroupWriter {
     private final KafkaEventLoop eventLoop;
     private final BrokerClient brokers;
     private final CoordinatorClient coordinators;
-    private final ConnectionPool commitPool = new ConnectionPool(ConnectionRange.GROUP_WRITE);
-    private final ConnectionPool statePool = new ConnectionPool(ConnectionRange.PRODUCE);
+    private final ConnectionPool commitPool;
+    private final ConnectionPool statePool;
 
     private final CoordinatorReplicaCache replicaCache;
 
@@ -82,6 +82,8 @@ public final class BrokerGroupWriter implements GroupWriter {
         this.eventLoop = eventLoop;
         brokers = eventLoop.getBrokerClient();
         coordinators = new CoordinatorClient(brokers, CoordinatorType.GROUP);
+commitPool = new ConnectionPool(ConnectionRange.GROUP_WRITE, brokers);
+statePool = new ConnectionPool(ConnectionRange.PRODUCE, brokers);
         replicaCache = new CoordinatorReplicaCache(eventLoop);
     }
 

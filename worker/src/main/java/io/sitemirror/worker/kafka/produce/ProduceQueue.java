@@ -93,7 +93,9 @@ final class ProduceQueue {
         this.bulk = bulk;
         brokers = eventLoop.getBrokerClient();
         ConnectionRange connections = bulk ? ConnectionRange.BULK_PRODUCE : ConnectionRange.PRODUCE;
-        connections.getIndexes().limit(maxConnectionCount).forEach(idleConnections::add);
+        // Small batches share requests, so further connections would only add requests.
+int allowedCount = connections.getCount(bulk ? brokers.getMetadata().fetch().nodes() : List.of());
+connections.getIndexes().limit(Math.min(allowedCount, maxConnectionCount)).forEach(idleConnections::add);
         connectionCount = idleConnections.size();
     }
 
