@@ -1,16 +1,16 @@
 package io.sitemirror.worker.kafka;
-import org.apache.kafka.common.Node;
-import java.util.function.Supplier;
-import java.util.List;
 
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package io.sitemirror.worker.kafka;
-import org.apache.kafka.common.Node;
-import java.util.List;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +22,8 @@ public enum ConnectionRange {
     /** For metadata and lookups, which a broker answers without waiting for other brokers. */
     public static final int LOOKUP_INDEX = 0;
 
-    public static final int INDEX_COUNT =
-            1 + Arrays.stream(values()).mapToInt(range -> range.singleBrokerCount).sum();
+    public static final int INDEX_COUNT = 1
+            + Arrays.stream(values()).mapToInt(range -> range.singleBrokerCount).sum();
 
     private final int count;
     private final int singleBrokerCount;

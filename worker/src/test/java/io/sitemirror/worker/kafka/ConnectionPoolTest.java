@@ -1,15 +1,16 @@
 package io.sitemirror.worker.kafka;
-import org.apache.kafka.common.Node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.Test;
 
 class ConnectionPoolTest {
-    private final List<Node> brokers = new ArrayList<>(List.of(new Node(1, "first", 9092), new Node(2, "second", 9092)));
+    private final List<Node> brokers =
+            new ArrayList<>(List.of(new Node(1, "first", 9092), new Node(2, "second", 9092)));
 
     @Test
     void singleBrokerGetsMoreConnections() {

@@ -16,9 +16,11 @@ import org.junit.jupiter.api.Test;
 
 /** Runs {@link PositionSimulation} for the seeds that {@link Seeds} selects. */
 public class PositionSimulationTest {
-    /** The oracles that a site can violate after it has lost the tail of its state topic. */
-    private static final Set<Oracle> STATE_LOSS_MISSES =
-            Set.of(Oracle.BOUNDED_REPEATS, Oracle.FAILOVER_SUCCESS, Oracle.FAILOVER_COMPLETES);
+    /** By seed, the open defects that journal/position-simulation.md lists. {@link #main} exempts none. */
+    private static final Map<Long, Set<Oracle>> KNOWN_VIOLATIONS = Map.of(
+            191L, Set.of(Oracle.BOUNDED_REPEATS, Oracle.REPORTED_AGE),
+            475L, Set.of(Oracle.REPORTED_AGE),
+            510L, Set.of(Oracle.STATE_ISOLATION));
 
     /** Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed and the count. */
     public static void main(String[] arguments) {
@@ -39,16 +41,15 @@ public class PositionSimulationTest {
         Statistics statistics = new Statistics();
         Seeds.runAll(seed -> {
             OracleResults results = statistics.runSeed(seed);
-            assertThat(results.violations.entrySet()).allMatch(entry -> isKnownMiss(entry.getKey(), results));
+            assertThat(results.violations.keySet())
+                    .as("violations %s", results.violations)
+                    .isEqualTo(KNOWN_VIOLATIONS.getOrDefault(seed, Set.of()));
         });
         System.out.print(statistics.formatTable());
         for (Oracle oracle : Oracle.values()) {
             assertThat(statistics.evaluationCounts.getOrDefault(oracle, 0))
                     .as("seeds that evaluate %s", oracle)
                     .isGreaterThanOrEqualTo(statistics.seedCount.get() / 100);
-            assertThat(statistics.violationCounts.getOrDefault(oracle, 0))
-                    .as("seeds that violate %s", oracle)
-                    .isLessThanOrEqualTo(statistics.seedCount.get() / (oracle == Oracle.STATE_ISOLATION ? 50 : 100));
         }
     }
 
@@ -59,17 +60,6 @@ public class PositionSimulationTest {
                 commit -> commit.metadata().isEmpty() ? new OffsetAndMetadata(commit.offset() + 5) : commit);
 
         assertThat(simulation.runEpisodes().violations).containsKeys(Oracle.NO_SKIP, Oracle.WITHIN_LOG);
-    }
-
-    /**
-     * Returns whether the build tolerates a few violations of {@code oracle}, for a cause that
-     * journal/position-simulation.md lists. {@link #main} tolerates none.
-     */
-    private static boolean isKnownMiss(Oracle oracle, OracleResults results) {
-        return oracle == Oracle.STATE_ISOLATION
-                || oracle == Oracle.REPORTED_AGE
-                || (STATE_LOSS_MISSES.contains(oracle)
-                        && results.episodes.contains(PositionSimulation.Episode.STATE_LOSS));
     }
 
     /** Returns whether {@code seed} passed. */

@@ -82,8 +82,8 @@ public final class BrokerGroupWriter implements GroupWriter {
         this.eventLoop = eventLoop;
         brokers = eventLoop.getBrokerClient();
         coordinators = new CoordinatorClient(brokers, CoordinatorType.GROUP);
-commitPool = new ConnectionPool(ConnectionRange.GROUP_WRITE, brokers);
-statePool = new ConnectionPool(ConnectionRange.PRODUCE, brokers);
+        commitPool = new ConnectionPool(ConnectionRange.GROUP_WRITE, brokers);
+        statePool = new ConnectionPool(ConnectionRange.PRODUCE, brokers);
         replicaCache = new CoordinatorReplicaCache(eventLoop);
     }
 

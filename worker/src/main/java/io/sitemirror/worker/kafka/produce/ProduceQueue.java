@@ -94,8 +94,12 @@ final class ProduceQueue {
         brokers = eventLoop.getBrokerClient();
         ConnectionRange connections = bulk ? ConnectionRange.BULK_PRODUCE : ConnectionRange.PRODUCE;
         // Small batches share requests, so further connections would only add requests.
-int allowedCount = connections.getCount(bulk ? brokers.getMetadata().fetch().nodes() : List.of());
-connections.getIndexes().limit(Math.min(allowedCount, maxConnectionCount)).forEach(idleConnections::add);
+        int allowedCount =
+                connections.getCount(bulk ? brokers.getMetadata().fetch().nodes() : List.of());
+        connections
+                .getIndexes()
+                .limit(Math.min(allowedCount, maxConnectionCount))
+                .forEach(idleConnections::add);
         connectionCount = idleConnections.size();
     }
 
