@@ -1,7 +1,7 @@
 # Performance up to the first release
 
-Every run here is of a commit up to `a0effeb`. The position path, the offset syncs and the batch codec were rewritten afterwards, so
-none of these figures is current. [performance.md](../docs/performance.md) has the current ones.
+Except in the last section, every run here is of a commit up to `a0effeb`. The position path, the offset syncs and the batch codec
+were rewritten afterwards, so none of these figures is current. [performance.md](../docs/performance.md) has the current ones.
 
 The figures up to [Separate machines](#separate-machines) are from otherwise idle virtual machines with 32 AMD EPYC vCPUs
 on shared hosts, Java 17 and Kafka 4.4.0. One machine ran all three sites as root, each with one broker on `/dev/shm` and two workers, with TLS
@@ -330,3 +330,43 @@ backlog. Every promise held, for 6.0 million copies and 950,000 positions.
 With `flush.messages=1`, a power loss of all of North lost no record. Without it, North lost its unsynchronized 20 s; the other
 sites reported the ranges, all copies ended complete and no position skipped a record. Flushing every topic raised the median
 North-East lag from 24 ms to 81-245 ms at 300 records/s. [The journal](power-loss.md) has the method.
+
+## The rewrite before its connection change
+
+    bin/sitemirror bench suite --scenarios steady,recovery,positions --duration 10s --outage 60s --kill-worker \
+        --group-ramp-up 15s --warm-up 20s --no-cpu-breakdown --seed N --dir /dev/shm/bench --worker-build CHECKOUT
+
+One of Harbor's two workers is killed 2 s after the link's return and stays down, so the other then carries the whole site.
+**`e3f71b0` violated P5 in all three runs**, and the release `a0effeb` in two; see [the analysis](single-worker-recovery.md).
+All runs sustained the load and held every other promise, with no skipped record and no translation error. Bold figures miss their target.
+
+| Steady state | Target | `e3f71b0` | `a0effeb` |
+|---|---|---|---|
+| Checkpoint age p99, s | ≤ 2 | 1.4, 1.4, **5.6** | 1.4, 1.5, 1.4 |
+| Maximum checkpoint age, s | | 2.1, 2.1, 8.1 | 3.1, 2.1, 2.1 |
+| Copy lag p99, worst flow of Harbor, ms | ≤ 70 | **141, 122, 291** | **135, 150, 139** |
+| Copy lag p99, North-East, worse flow, ms | ≤ 25 | **93, 77, 241** | **87, 123, 97** |
+| Worker CPU per copied record, µs | ≤ 30 | **63, 55, 74** | **58, 57, 55** |
+| Broker vCPUs, including the load | | 11.8, 10.8, 12.6 | 11.8, 12.2, 11.7 |
+| Link bytes per payload byte | ≤ 0.30 | 0.28 in all | 0.28 in all |
+| Largest worker RSS, GB | ≤ 1 | 0.87, 0.85, 0.92 | 0.84, 0.80, 0.81 |
+
+| Recovery with a killed worker | Target | `e3f71b0` | `a0effeb` |
+|---|---|---|---|
+| Recovery, s | ≤ 13.2 | **24.9, 24.9, 24.3** | **15.6, 18.6, 16.9** |
+| The same for the copies of Harbor's records, s | | 13.6, 13.5, 15.0 | 12.9, 14.2, 13.6 |
+| Maximum checkpoint age, s | ≤ 3; P5: ≤ 10 | **24.0, 23.2, 22.1** | **9.8, 10.7, 10.6** |
+| Distance of late clamps, records | 0 | **2,872, 2,830, 3,055** | 0 in all |
+| Budget used, including reconnection | ≥ 95% | **50%, 50%, 53%** | **68%, 62%, 64%** |
+| Busiest second of the budget | ≤ 100% | 92%, 91%, 93% | 95%, 92%, 95% |
+| Copy lag p99, North-East, worse flow, ms | ≤ 25 | **234, 242, 536** | **289, 310, 337** |
+| Largest worker RSS, GB | ≤ 1 | **2.25, 2.27, 2.18** | **1.22, 1.46, 1.20** |
+
+| Positions afterwards, 49,000 changes per second | Target | `e3f71b0` | `a0effeb` |
+|---|---|---|---|
+| Age p99, including two moves of 6,667 groups, s | ≤ 2 | **5.9, 8.5, 5.0** | **3.2** in all |
+| Maximum age in that time, s | P5: ≤ 10 | **13.1, 17.0, 14.9** | 5.5, 5.2, 5.7 |
+| Records repeated per move, thousands | | 88-396 | 92-411 |
+| Checkpoint traffic on Harbor's link, advancing / idle groups, Mbit/s | ≤ 2 | 0.41 / 0.11 in all | 0.40 / 0.11 in all |
+| Worker vCPUs per site, advancing groups | ≤ 1 | 0.74, 0.63, 0.63 | 0.60, 0.58, 0.62 |
+| The same for idle groups | | 0.25, 0.22, 0.29 | 0.12, 0.11, 0.12 |
