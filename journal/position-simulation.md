@@ -77,8 +77,9 @@ shows that the first two can fail, and the third failed on an intermediate commi
 
 ## Known misses
 
-At e3f71b0, 24 of seeds 0 to 2,999 fail. None skips a record or loses a rewind. The build tolerates these kinds in 2% (the first)
-or 1% of its seeds, and fails on any other violation. `PositionSimulationTest.main` tolerates none.
+At e3f71b0, 24 of seeds 0 to 2,999 failed. The build first tolerated these kinds in 1 or 2% of its seeds, which could hide a new
+violation. It now lists the violations of its 1,000 seeds exactly: 191 (a stale leader epoch after a worker's restart), 475 (a low
+reported age) and 510 (a state partition's failover). `PositionSimulationTest.main` exempts none.
 
 | Seeds | Miss |
 |---|---|
@@ -86,6 +87,19 @@ or 1% of its seeds, and fails on any other violation. `PositionSimulationTest.ma
 | 6 | A site that loses the tail of its state topic forgets a rewind that it had applied. Older checkpoints of other sites then supersede its commits, with a low age and exit code 0. |
 | 1 | The same loss causes a conflict |
 | 2 | The reported age is too low. The causes are not known. |
+
+## Skips and lost rewinds in 100,000 seeds
+
+At 5e3f8e6, 883 of seeds 0 to 99,999 failed. No translated offset skipped a record. 3,000 seeds had shown none of the following.
+
+| Oracle | Seeds | Cause | State |
+|---|---|---|---|
+| `REWIND_KEPT` | 5 | A reset erased the evidence that its consumer commits leader epochs, and a takeover lost it. A reset above a stale local offset then counted as an advance. | Fixed in 4e084a3 |
+| | 4 | A rewind that was compacted unread (66521) or lost with the state (91074); a running `assign()` consumer overwrote its translation (93469); unknown (34939) | Open |
+| `NO_SKIP_AT_LATEST` | 21 | A partition had no seed. In the four traced seeds, the group's site or its workers failed within 1.5 s of its first start, and the group then moved. | Open |
+| `MEMBERS_KEEP_OFFSETS` | 12 | A translation replaced a member's offset. The cause is not known (45238). | Open |
+| `NO_FALSE_CONFLICT` | 6 | Not traced (13520) | Open |
+| `BOUNDED_REPEATS`, `BROKER_ISOLATION`, `STATE_ISOLATION` | 111, 16, 444 | P5 was missed. Most have the causes above. | Open |
 
 ## Wrong reports in 100,000 seeds
 

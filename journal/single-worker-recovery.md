@@ -30,3 +30,27 @@ collection. No thread was saturated: `checkpoints` used 54-66% of a core, `sink`
 A `TxnOffsetCommit` names one group, and a connection carries one at a time. The remaining worker imports 13,333 groups, which
 commit every 5 s, into a single broker: 2,667 requests per second. `ConnectionRange.GROUP_WRITE` had 12 connections, where `a0effeb`
 opened up to 128. Twelve keep up only while a request takes less than 4.5 ms. The ablations did not test this.
+
+## More connections
+
+The same scenario with `--group-ramp-up 15s --warm-up 20s` on a slower host that was over 90% busy. One run each, not alternated.
+The first and the last had flight recordings, the last also of the broker, which cost several vCPUs of recompilation.
+
+| Build | Maximum age, s | Recovery, s |
+|---|---|---|
+| `4e084a3` | 28.2 | 24.2 |
+| 128 connections for commits, 12 for large batches | 21.6 | 16.9 |
+| Also 24 for transactions and 16 for small batches; no lookups during a transaction | 19.5 | 16.7 |
+| Also a snapshot every 5 s, and a pause after a slow transaction | 26.1 | 24.9 |
+
+A cluster with a single broker therefore gets more connections (`a305af5`), beyond the budget of 48. Dividing these counts by the broker count
+would also help two or three brokers, but would break the budget where it is specified. Those sizes were not measured at the full load.
+
+**Connections are only part of the cause.** Timing each step of each transaction showed:
+
+- Shards that were taken over began their first full transaction 4 to 8 s after the eviction. They load two state partitions and replay the offsets, then over one catch-up connection.
+- Meanwhile the other shards ran two or three transactions each. Permits are first in, first out, not oldest checkpoint first.
+- With two connections for state, a transaction waited up to 7.6 s for its unclamped values, queued with the snapshots. With 16 it waited about 1 s.
+- Collections paused the worker for 15 to 20% of the time. A histogram showed 424 MB of byte arrays, whose owner was not identified.
+
+Next: give permits by checkpoint age, and measure the loading of a shard.
