@@ -114,3 +114,12 @@ used too, they took more than 10 minutes, and `ChaosIT` timed out.
 
 The testbeds are bound by CPU although they carry few records. In the shared one, the brokers' request threads took 78 s of CPU time, the
 workers' link threads 70 s, their C1 compilers 45 s, and the shaper 27 s.
+
+## With the tests of moves and settings
+
+`a305af5` passed in 14:51 on 32 vCPUs, beside up to two other testbeds. `5e3f8e6` took 24:33 and 25:57 on two vCPUs, of which 2 minutes were one
+test's timeout, and `DemoIT` failed in one of them (14.5 s).
+
+On two other such machines, the short demo's maximum age was 14.5, 10.9 and 12.5 s with `a305af5`, and 9.7 and 17.5 s with `a0effeb`'s workers.
+On two pinned cores of two larger machines, a longer head start for the import gave 6.8 and 18.7 s, and the budget of 48 connections 7.7 and 14.7 s.
+The machine decided the result, not the build. The check was not loosened.

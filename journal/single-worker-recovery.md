@@ -54,3 +54,9 @@ would also help two or three brokers, but would break the budget where it is spe
 - Collections paused the worker for 15 to 20% of the time. A histogram showed 424 MB of byte arrays, whose owner was not identified.
 
 Next: give permits by checkpoint age, and measure the loading of a shard.
+
+## Without a killed worker
+
+On the slower host, `a305af5` reached 16.4 and 15.3 s after a 60 s outage with both workers running, against 11.8 s in one run of `a0effeb`.
+So the takeover is not the whole cause either. In every run on that host, the oldest position aged until about the time when the copies
+were current. That suggests that some positions wait for the backlog itself, for example in a lookup. This is untested, and the first thing to trace.
