@@ -7,6 +7,7 @@ import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.TopicMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ public final class BrokerProduceClient implements ProduceClient {
     /** Assuming too short a time only moves more batches to backfill IDs. */
     private static final long UNKNOWN_PRODUCER_EXPIRATION_MS =
             Duration.ofMinutes(1).toMillis();
+
+    private static final int[] BULK_CONNECTION_INDEXES =
+            ConnectionRange.BULK_PRODUCE.getIndexes().toArray();
 
     private record QueueKey(int brokerId, boolean bulk) {}
 
@@ -65,8 +69,7 @@ public final class BrokerProduceClient implements ProduceClient {
 
     private boolean hasBulkConnections(int brokerId) {
         return maxConnectionCount == Integer.MAX_VALUE
-                && !ConnectionRange.BULK_PRODUCE
-                        .getIndexes()
+                && !Arrays.stream(BULK_CONNECTION_INDEXES)
                         .allMatch(index -> eventLoop.getBrokerClient().isRefused(brokerId, index));
     }
 
