@@ -46,11 +46,6 @@ public enum ConnectionRange {
                         .sum();
     }
 
-    /** Returns the index to which {@code key} maps, which may be any integer. */
-    public int selectIndex(int key) {
-        return getFirstIndex() + Math.floorMod(key, count);
-    }
-
     public IntStream getIndexes() {
         return IntStream.range(getFirstIndex(), getFirstIndex() + singleBrokerCount);
     }

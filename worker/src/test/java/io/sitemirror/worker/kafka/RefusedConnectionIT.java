@@ -20,8 +20,9 @@ class RefusedConnectionIT {
                 KafkaEventLoop eventLoop = new KafkaClients(kafka.getClientProperties()).startEventLoop("test")) {
             waitUntil(() -> assertThat(sendRequest(eventLoop, 0)).succeedsWithin(Duration.ofSeconds(10)));
 
+            ConnectionRange range = ConnectionRange.GROUP_WRITE;
             List<CompletableFuture<MetadataResponse>> responses = IntStream.range(0, 100)
-                    .mapToObj(key -> sendRequest(eventLoop, ConnectionRange.GROUP_WRITE.selectIndex(key)))
+                    .mapToObj(key -> sendRequest(eventLoop, range.getFirstIndex() + key % range.getCount(List.of())))
                     .toList();
 
             responses.forEach(response -> assertThat(response).succeedsWithin(Duration.ofSeconds(10)));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.mutation.annotation.NotNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.position.commit.TranslationPlanner;
@@ -13,6 +14,7 @@ import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.state.ActivityDetector;
 import io.sitemirror.worker.position.state.ExpirySweep;
 import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.position.state.ShardSummary;
 import io.sitemirror.worker.position.state.WaitingPositions;
@@ -84,7 +86,12 @@ public class StateCodecFuzzTest {
                 .planWrites();
         new CommitConverter(state, SITE.workers.get(0).translator).convertCommits(0, group -> {});
         new ExpirySweep(state, MESH.simulation, 0).runStep(Duration.ZERO);
-        StateCodec.drainClampedChanges(state);
+        for (PositionState position : state.clampedPositionsToStore.drain()) {
+            ClampedPosition.encodeKey(position.group.name, position.partition);
+            if (position.getUnclamped() != null) {
+                new ClampedPosition(position.getUnclamped(), position.getCommittedOffset()).encodeValue();
+            }
+        }
         for (KeyValue change : StateCodec.drainChanges(state, progress)) {
             records.compute(
                     ByteBuffer.wrap(change.key()),

@@ -76,10 +76,6 @@ public final class SyncIndex {
         return copies;
     }
 
-    synchronized int getCopyCount() {
-        return statesByTopicId.values().stream().mapToInt(Map::size).sum();
-    }
-
     public synchronized void addListener(Listener listener) {
         listeners.add(listener);
     }

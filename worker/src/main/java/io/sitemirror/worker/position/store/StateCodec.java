@@ -2,7 +2,6 @@ package io.sitemirror.worker.position.store;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
-import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
@@ -52,18 +51,6 @@ public final class StateCodec {
                 .forEach(key -> records.add(encodeSubscription(key.group(), key.key())));
         records.add(createRecord(StoredCheckpointKey.newBuilder().setProgress(true), progress));
         return records;
-    }
-
-    /** Returns the records of {@link ClampedPosition#TOPIC} for all changes since the last call. */
-    public static List<KeyValue> drainClampedChanges(ShardState state) {
-        return state.clampedPositionsToStore.drain().stream()
-                .map(position -> new KeyValue(
-                        ClampedPosition.encodeKey(position.group.name, position.partition),
-                        position.getUnclamped() == null
-                                ? null
-                                : new ClampedPosition(position.getUnclamped(), position.getCommittedOffset())
-                                        .encodeValue()))
-                .toList();
     }
 
     /** Loads the latest value of each key into the empty {@code state}, and returns the stored progress. */
