@@ -18,6 +18,7 @@
 
   <modules>
     <module>build-config</module>
+    <module>test-support</module>
     <module>client</module>
     <module>worker</module>
     <module>testbed</module>

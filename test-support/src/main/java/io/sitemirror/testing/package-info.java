@@ -1,0 +1,2 @@
+/** Code that the tests of all modules share. */
+package io.sitemirror.testing;
