@@ -144,6 +144,16 @@ final class FailoverCommand implements Callable<Integer> {
                     "the target does not have",
                     group.missingTopics(),
                     "Check the flow with 'sitemirror status'.");
+            printTopics(
+                    group,
+                    "only its source still has unread records of the deleted",
+                    group.unfinishedDeletedTopics(),
+                    "Let it read them there first, or start it here without them.");
+            if (source != null && group.state() == FailoverReport.State.CONFLICT) {
+                output.printLine("Group " + group.group() + ": its conflict is between "
+                        + String.join(", ", group.conflictSites())
+                        + ". With --from, a conflict that involves a third site is left unchanged.");
+            }
             printTopics(group, "its subscription would miss", group.missedTopics(), describeSubscriptionFix(site));
             printTopics(
                     group,

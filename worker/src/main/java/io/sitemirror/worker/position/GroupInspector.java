@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
@@ -11,11 +12,13 @@ import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.proto.GroupSummary;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
@@ -29,9 +32,16 @@ final class GroupInspector {
     private final long nowNanos;
     private final StreamsDetector streamsDetector;
     private final LogInspector logs;
+    private final TopicCatalog catalog;
 
-    GroupInspector(PositionShard shard, OffsetTranslator offsets, StreamsDetector streamsDetector, long nowNanos) {
+    GroupInspector(
+            PositionShard shard,
+            OffsetTranslator offsets,
+            TopicCatalog catalog,
+            StreamsDetector streamsDetector,
+            long nowNanos) {
         this.shard = shard;
+        this.catalog = catalog;
         this.offsets = offsets;
         this.nowNanos = nowNanos;
         scope = shard.state.getScope();
@@ -41,14 +51,40 @@ final class GroupInspector {
 
     /** Describes {@code group} to the site {@code target}, which may move it there. */
     GroupSummary describeSource(GroupState group, String target) {
-        GroupSummary.Builder summary = describeActivity(group);
-        new SubscriptionInspector(scope, group).describeMove(target, summary);
-        return summary.build();
+        TopicInspector topics = new TopicInspector(catalog, group);
+        GroupSummary.Builder summary = describeActivity(group, topics).setListsMirroredTopics(true);
+        SubscriptionInspector subscription = new SubscriptionInspector(scope, group);
+        subscription.describeMove(target, summary);
+        Set<String> unfinishedTopics = new TreeSet<>();
+        for (PositionState position : group.positions.values()) {
+            OriginPartition origin = scope.findExportedOrigin(position.partition, target);
+            if (origin == null) {
+                continue;
+            }
+            String targetName = origin.toLocalPartition(target).topic();
+            int partitionCount = topics.getOriginPartitionCount(position.partition.topic());
+            if (position.partition.partition() < partitionCount) {
+                summary.putMirroredTopics(targetName, partitionCount);
+            } else if (subscription.isReadHere(position.partition.topic()) && hasUnreadRecords(position, summary)) {
+                unfinishedTopics.add(targetName);
+            }
+        }
+        return summary.addAllUnfinishedDeletedTopics(unfinishedTopics).build();
+    }
+
+    private boolean hasUnreadRecords(PositionState position, GroupSummary.Builder summary) {
+        Checkpoint checkpoint = position.findCheckpoint(position.getSource());
+        return checkpoint != null
+                && scope.includesPartition(position.partition)
+                && resolveLookup(
+                        logs.hasRecordsFrom(position.partition, checkpoint.position(), position.group.exportNanos),
+                        summary);
     }
 
     /** Describes {@code group} to a command at this site. */
     GroupSummary describeTarget(GroupState group, Set<String> sites, boolean listPositions) {
-        GroupSummary.Builder summary = describeActivity(group);
+        TopicInspector topics = new TopicInspector(catalog, group);
+        GroupSummary.Builder summary = describeActivity(group, topics);
         for (String site : sites) {
             Long translatedNanos = findTranslatedNanos(group, site);
             if (translatedNanos != null) {
@@ -57,18 +93,40 @@ final class GroupInspector {
         }
         Set<String> sources = new TreeSet<>();
         Set<String> conflictSites = new TreeSet<>();
-        Set<String> missingTopics = new TreeSet<>();
+        Set<String> commitSources = new TreeSet<>();
+        Set<String> clampedTopics = new TreeSet<>();
+        Map<String, Integer> firstMissingPartitions = new TreeMap<>();
         List<GroupSummary.Position> raisedPositions = new ArrayList<>();
         for (PositionState position : group.positions.values()) {
             GroupSummary.Position described = describePosition(position);
-            summary.putPositionCounts(
-                    described.getState(), summary.getPositionCountsOrDefault(described.getState(), 0) + 1);
-            summary.setMissingRecordCount(summary.getMissingRecordCount() + described.getMissingRecordCount());
+            if (listPositions) {
+                summary.addPositions(described);
+            }
+            // The group's pattern may yet match an unread topic, so its seed must be committed if that is possible.
+            if (topics.isUnread(position.partition.topic())
+                    && position.getTranslationState() != TranslationState.PENDING
+                    && position.getTranslationState() != TranslationState.REJECTED) {
+                continue;
+            }
+            // The rest of a deleted topic is as absent as a topic that was never copied.
+            TranslationState state = position.getTranslationState() == TranslationState.CLAMPED
+                            && position.partition.partition()
+                                    >= topics.getOriginPartitionCount(position.partition.topic())
+                    ? TranslationState.NO_PARTITION
+                    : position.getTranslationState();
+            summary.putPositionCounts(state.name(), summary.getPositionCountsOrDefault(state.name(), 0) + 1);
             summary.setRewoundRecordCount(summary.getRewoundRecordCount() + countRewoundRecords(position, summary));
             sources.add(position.getSource());
             conflictSites.addAll(position.getConflictSites());
-            if (position.getTranslationState() == TranslationState.NO_PARTITION) {
-                missingTopics.add(position.partition.topic());
+            if (state == TranslationState.NO_PARTITION) {
+                firstMissingPartitions.merge(position.partition.topic(), position.partition.partition(), Math::min);
+            } else if (state == TranslationState.CLAMPED) {
+                summary.setMissingRecordCount(summary.getMissingRecordCount() + described.getMissingRecordCount());
+                clampedTopics.add(position.partition.topic());
+            }
+            Checkpoint current = position.findCheckpoint(position.getSource());
+            if (current != null && current.version().kind() == CheckpointVersion.Kind.COMMIT) {
+                commitSources.add(position.getSource());
             }
             if (isTranslationWithheld(position)) {
                 summary.setWithheldPositionCount(summary.getWithheldPositionCount() + 1);
@@ -79,15 +137,15 @@ final class GroupInspector {
             if (described.getCommittedOffset() >= 0 && scope.includesPartition(position.partition)) {
                 inspectLog(position.partition, described.getCommittedOffset(), summary);
             }
-            if (listPositions) {
-                summary.addPositions(described);
-            }
         }
         sources.removeAll(Set.of("", scope.site()));
         return summary.setDeletedRecordCount(countDeletedRecords(raisedPositions))
                 .addAllSources(sources)
                 .addAllConflictSites(conflictSites)
-                .addAllMissingTopics(missingTopics)
+                .addAllCommitSources(commitSources)
+                .addAllClampedTopics(clampedTopics)
+                .addAllMissingTopics(firstMissingPartitions.keySet())
+                .putAllFirstMissingPartitions(firstMissingPartitions)
                 .build();
     }
 
@@ -148,11 +206,11 @@ final class GroupInspector {
         return translation != null && translation.kind() == LocalPosition.Kind.EXACT && translation.offset() == offset;
     }
 
-    private GroupSummary.Builder describeActivity(GroupState group) {
+    private GroupSummary.Builder describeActivity(GroupState group, TopicInspector topics) {
         boolean unexported = group.positions.values().stream()
                 .anyMatch(position ->
                         position.getUnconvertedCommit() != null && scope.includesPartition(position.partition));
-        return describeCheckpoints(group)
+        return describeCheckpoints(group, topics)
                 .setSite(scope.site())
                 .setGroup(group.name)
                 .setShareGroup(group.isShareGroup())
@@ -188,13 +246,15 @@ final class GroupInspector {
                 .build();
     }
 
-    private GroupSummary.Builder describeCheckpoints(GroupState group) {
+    private GroupSummary.Builder describeCheckpoints(GroupState group, TopicInspector topics) {
         boolean active = group.positions.values().stream().anyMatch(shard.activity::isActive);
         GroupSummary.Builder summary =
                 GroupSummary.newBuilder().setActive(active).setSeedsExact(true);
         for (PositionState position : group.positions.values()) {
             Checkpoint checkpoint = position.findCheckpoint(position.getSource());
-            if (checkpoint == null || !scope.includesPartition(position.partition)) {
+            if (checkpoint == null
+                    || !scope.includesPartition(position.partition)
+                    || topics.isUnread(position.partition.topic())) {
                 continue;
             }
             if (!checkpoint.version().details().exact() && !checkpoint.getSite().equals(scope.site())) {
@@ -203,17 +263,12 @@ final class GroupInspector {
             // A seed above 0 is the log end at which a group in groups.latest started.
             if (checkpoint.version().kind() == CheckpointVersion.Kind.SEED
                     && checkpoint.position().offset() == 0
-                    && (active
-                            || resolveLookup(
-                                    logs.hasRecordsFrom(position.partition, checkpoint.position(), group.exportNanos),
-                                    summary))) {
+                    && (active || hasUnreadRecords(position, summary))) {
                 summary.setSeedsExact(false);
                 if (position.getTranslationState() == TranslationState.LOCAL
                         && position.getCommittedOffset() == PositionState.NO_OFFSET) {
-                    summary.setResetPolicyApplies(summary.getResetPolicyApplies()
-                            || resolveLookup(
-                                    logs.hasRecordsFrom(position.partition, checkpoint.position(), group.exportNanos),
-                                    summary));
+                    summary.setResetPolicyApplies(
+                            summary.getResetPolicyApplies() || hasUnreadRecords(position, summary));
                 }
             }
         }

@@ -11,6 +11,7 @@ import io.sitemirror.worker.position.query.GroupSelector;
 import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
@@ -83,12 +84,13 @@ final class PositionsServer implements Requests.Handler {
             GroupInspector inspector = new GroupInspector(
                     shard,
                     context.offsets(),
+                    catalog.get(),
                     streamsDetector,
                     context.scheduler().getNanoTime());
             for (GroupState group : shard.state.groups.values()) {
                 if (!group.included
                         || !selector.test(group.name)
-                        || !(peerSite.equals(site) || shard.state.getScope().exportsGroup(group, peerSite))
+                        || !(peerSite.equals(site) || isVisibleTo(peerSite, group, shard.state.getScope()))
                         || (group.positions.isEmpty() && !group.isShareGroup())) {
                     continue;
                 }
@@ -102,6 +104,15 @@ final class PositionsServer implements Requests.Handler {
             }
         }
         return response.build();
+    }
+
+    /** A site still has the checkpoints that it received before their topic was deleted or excluded. */
+    private boolean isVisibleTo(String peerSite, GroupState group, MirrorScope scope) {
+        return scope.exportsGroup(group, peerSite)
+                || group.positions.values().stream()
+                        .anyMatch(position -> position.hasCheckpoints()
+                                && !scope.topics().containsKey(position.partition.topic())
+                                && config.get().hasFlow(site, peerSite, position.partition.topic()));
     }
 
     private CompletableFuture<PositionsResponse> forwardRequest(PositionsRequest request) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the topics that a group reads at this site, or read before it stopped, and would not read at another. */
 final class SubscriptionInspector {
@@ -28,6 +29,7 @@ final class SubscriptionInspector {
     private final Set<String> lastSubscription;
     private final Set<String> expressions;
     private final Map<String, Set<String>> committingSitesByTopic = new HashMap<>();
+    private boolean movedAway;
 
     SubscriptionInspector(MirrorScope scope, GroupState group) {
         this.scope = scope;
@@ -42,7 +44,19 @@ final class SubscriptionInspector {
                 currentTopics.add(position.partition.topic());
             }
             position.getCheckpoints().forEach(checkpoint -> addCheckpoint(position, checkpoint));
+            movedAway |= !position.getSource().equals(scope.site())
+                    && isCommit(position.findVersion(scope.site()))
+                    && isCommit(position.findVersion(position.getSource()));
         }
+    }
+
+    /** Returns whether the group runs or last ran at this site, with {@code topic} among its topics. */
+    boolean isReadHere(String topic) {
+        return !movedAway && (lastSubscription.isEmpty() ? currentTopics : lastSubscription).contains(topic);
+    }
+
+    private static boolean isCommit(@Nullable CheckpointVersion version) {
+        return version != null && version.kind() == CheckpointVersion.Kind.COMMIT;
     }
 
     void describeMove(String target, GroupSummary.Builder summary) {

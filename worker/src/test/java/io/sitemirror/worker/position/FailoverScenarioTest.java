@@ -358,6 +358,7 @@ class FailoverScenarioTest {
                 GroupInspector inspector = new GroupInspector(
                         shard,
                         worker.translator,
+                        site.catalog.get(),
                         new StreamsDetector(site.catalog.get()),
                         worker.process.getNanoTime());
                 shard.state

@@ -22,27 +22,36 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Runs the logic of the {@code positions} and {@code failover} commands in virtual time, which each call advances. */
-record SimulatedCommands(CopyingMesh mesh) {
+record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport) {
+    SimulatedCommands(CopyingMesh mesh) {
+        this(mesh, report -> mesh.traceEvent("{}: failover reports {}", report.target(), report));
+    }
+
     /** Returns the summary of {@code group} at {@code site}, with its positions. */
-    Optional<GroupSummary> describeGroup(CopyingSite site, String group) {
+    Optional<GroupSummary> describeGroup(AbstractSite site, String group) {
         return sendRequest(site, PositionsRequest.newBuilder().setGroup(group).build()).getGroupsList().stream()
                 .findFirst();
     }
 
     /** Returns whether the command exits with 0. */
-    boolean runFailover(CopyingSite target, String group, Duration timeout) {
+    boolean runFailover(AbstractSite target, String group, Duration timeout) {
+        return runFailover(target, new FailoverRun(group, target.name, null), timeout);
+    }
+
+    boolean runFailover(AbstractSite target, FailoverRun run, Duration timeout) {
         long startMs = mesh.simulation.getCurrentTimeMillis();
-        FailoverRun run = new FailoverRun(group, target.name, null);
+
         while (mesh.simulation.getCurrentTimeMillis() - startMs < timeout.toMillis()) {
             long queryMs = mesh.simulation.getCurrentTimeMillis();
             PositionsResponse response = sendRequest(target, run.createRequest());
             if (response.getCompleteSitesList().contains(target.name)) {
                 FailoverReport report = run.applyResponse(
                         response, mesh.simulation.getCurrentTimeMillis() - queryMs, queryMs - startMs);
-                mesh.traceEvent("{}: failover reports {}", target, report);
-                if (!report.hasPendingGroups()) {
+                onReport.accept(report);
+                if (!run.hasPendingGroups()) {
                     return report.isReady();
                 }
             }
@@ -51,11 +60,11 @@ record SimulatedCommands(CopyingMesh mesh) {
         return false;
     }
 
-    private PositionsResponse sendRequest(CopyingSite local, PositionsRequest request) {
+    private PositionsResponse sendRequest(AbstractSite local, PositionsRequest request) {
         Transport transport = mesh.network.addWorker(local.name, new HostPort("command", 1));
-        Map<CopyingSite, PositionsResponse.Builder> responses = new LinkedHashMap<>();
+        Map<AbstractSite, PositionsResponse.Builder> responses = new LinkedHashMap<>();
         Set<Connection> pending = new LinkedHashSet<>();
-        for (CopyingSite site : request.hasGroup() ? List.of(local) : mesh.sites) {
+        for (AbstractSite site : request.hasGroup() ? List.of(local) : mesh.sites) {
             responses.put(site, PositionsResponse.newBuilder());
             for (AbstractSite.Worker worker : site.workers) {
                 Connection[] connection = new Connection[1];

@@ -4,12 +4,14 @@ import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +40,6 @@ public record FailoverAssessment(
                 .sorted()
                 .toList();
         Map<String, List<GroupSummary>> summaries = response.getGroupsList().stream()
-                .filter(summary -> summary.getSite().equals(target) || isSource(summary.getSite()))
                 .collect(Collectors.groupingBy(GroupSummary::getGroup, TreeMap::new, Collectors.toList()));
         return new FailoverReport(
                 target,
@@ -49,13 +50,20 @@ public record FailoverAssessment(
     }
 
     private FailoverReport.Group assessGroup(String group, List<GroupSummary> summaries) {
-        GroupSummary local = summaries.stream()
+        GroupSummary reported = summaries.stream()
                 .filter(summary -> summary.getSite().equals(target))
                 .findFirst()
                 .orElse(GroupSummary.getDefaultInstance());
         List<GroupSummary> remotes = summaries.stream()
                 .filter(summary -> isSource(summary.getSite()))
                 .toList();
+        List<String> unfinishedTopics = mergeTopics(remotes, GroupSummary::getUnfinishedDeletedTopicsList).stream()
+                .filter(reported::containsFirstMissingPartitions)
+                .toList();
+        GroupSummary local = removeDeletedTopics(reported, summaries)
+                .addAllUnfinishedDeletedTopics(unfinishedTopics)
+                .setPartlyMirrored(reported.getPartlyMirrored() || isOmittedBySource(reported, remotes))
+                .build();
         List<String> sources =
                 local.getSourcesList().stream().filter(this::isSource).toList();
         Long ageMs = sources.stream().allMatch(local::containsAgeMs)
@@ -74,6 +82,7 @@ public record FailoverAssessment(
                 summaries.stream()
                         .filter(GroupSummary::getActive)
                         .map(GroupSummary::getSite)
+                        .filter(this::isInvolved)
                         .sorted()
                         .toList(),
                 ageMs,
@@ -89,7 +98,76 @@ public record FailoverAssessment(
                 List.copyOf(local.getMissingTopicsList()),
                 mergeTopics(remotes, GroupSummary::getMissedTopicsList),
                 mergeTopics(remotes, GroupSummary::getUnverifiedTopicsList),
+                unfinishedTopics,
                 List.copyOf(local.getConflictSitesList()));
+    }
+
+    /** Keeps only the missing topics that can still arrive. */
+    private GroupSummary.Builder removeDeletedTopics(GroupSummary local, List<GroupSummary> summaries) {
+        List<String> awaitedTopics = local.getMissingTopicsList().stream()
+                .filter(topic -> !isReachable(findOrigin(topic))
+                        || summaries.stream()
+                                .filter(summary -> !summary.getSite().equals(target))
+                                .anyMatch(remote -> !remote.getListsMirroredTopics()
+                                        || remote.getMirroredTopicsOrDefault(topic, 0)
+                                                > local.getFirstMissingPartitionsOrDefault(topic, 0)))
+                .toList();
+        GroupSummary.Builder result = local.toBuilder().clearMissingTopics().addAllMissingTopics(awaitedTopics);
+        return awaitedTopics.isEmpty() ? result.removePositionCounts(TranslationState.NO_PARTITION.name()) : result;
+    }
+
+    /** A source omits a group that it no longer exports, whose checkpoints at the target are then outdated. */
+    private boolean isOmittedBySource(GroupSummary local, List<GroupSummary> remotes) {
+        return local.getCommitSourcesList().stream()
+                .filter(site -> isSource(site) && isReachable(site))
+                .anyMatch(site ->
+                        remotes.stream().noneMatch(remote -> remote.getSite().equals(site)));
+    }
+
+    /** Returns whether the target lacks records or partitions of an origin that can still send them. */
+    private boolean awaitsLiveOrigin(GroupSummary local) {
+        return Stream.concat(local.getClampedTopicsList().stream(), local.getMissingTopicsList().stream())
+                .map(this::findOrigin)
+                .anyMatch(origin -> !origin.equals(target) && !isDark(origin, local));
+    }
+
+    private String findOrigin(String topic) {
+        return response.getSitesList().stream()
+                .filter(site -> topic.startsWith(site + "."))
+                .findFirst()
+                .orElse(target);
+    }
+
+    /** Returns whether the conflict of {@code group} is among the sites of this move. */
+    boolean coversConflict(FailoverReport.Group group) {
+        return group.conflictSites().stream().allMatch(this::isInvolved);
+    }
+
+    /** Returns the groups in a conflict among the sites of this move that run at the target or are known to have stopped. */
+    List<String> findResolvableGroups(FailoverReport report) {
+        Set<String> runningElsewhere = new HashSet<>();
+        Set<String> possiblyRunning = new HashSet<>();
+        for (GroupSummary summary : response.getGroupsList()) {
+            if (summary.getActive() && !isInvolved(summary.getSite())) {
+                runningElsewhere.add(summary.getGroup());
+            }
+            if (summary.getActive()
+                    || summary.getConflictSitesList().stream()
+                            .anyMatch(site -> !isReachable(site) && !isDark(site, summary))) {
+                possiblyRunning.add(summary.getGroup());
+            }
+        }
+        return report.groups().stream()
+                .filter(group -> group.state() == FailoverReport.State.CONFLICT
+                        && coversConflict(group)
+                        && !runningElsewhere.contains(group.group())
+                        && (group.activeSites().contains(target) || !possiblyRunning.contains(group.group())))
+                .map(FailoverReport.Group::group)
+                .toList();
+    }
+
+    private boolean isInvolved(String site) {
+        return site.equals(target) || isSource(site);
     }
 
     private FailoverReport.State findState(GroupSummary local, List<GroupSummary> remotes, List<String> sources) {
@@ -110,7 +188,8 @@ public record FailoverAssessment(
             return FailoverReport.State.NO_POSITION;
         }
         boolean reachable = sources.stream().noneMatch(site -> isDark(site, local));
-        if (reachable && countPositions(local, TranslationState.CLAMPED) + local.getMissingTopicsCount() > 0) {
+        if ((reachable && countPositions(local, TranslationState.CLAMPED) + local.getMissingTopicsCount() > 0)
+                || awaitsLiveOrigin(local)) {
             return FailoverReport.State.COPY_BEHIND;
         }
         if (hasPositions(local, TranslationState.PENDING)
@@ -126,7 +205,7 @@ public record FailoverAssessment(
         if (local.getStatefulStreams() || remotes.stream().anyMatch(GroupSummary::getStatefulStreams)) {
             return FailoverReport.State.STATEFUL_STREAMS;
         }
-        if (hasPositions(local, TranslationState.RAISED) || local.getBelowLogStart() || missesTopics(remotes)) {
+        if (hasPositions(local, TranslationState.RAISED) || local.getBelowLogStart() || missesTopics(local, remotes)) {
             return FailoverReport.State.WOULD_SKIP;
         }
         if (local.getPartlyMirrored() || remotes.stream().anyMatch(GroupSummary::getPartlyMirrored)) {
@@ -169,7 +248,7 @@ public record FailoverAssessment(
                 || local.getGapAhead()
                 || local.getBelowLogStart()
                 || local.getLookupPending()
-                || missesTopics(remotes)
+                || missesTopics(local, remotes)
                 || remotes.stream().anyMatch(remote -> remote.getUnverifiedTopicsCount() > 0)
                 || local.getPositionCountsCount() == 0
                 || local.getWithheldPositionCount() > 0
@@ -200,8 +279,9 @@ public record FailoverAssessment(
                 && !(local.getSeedsExact() && remotes.stream().allMatch(GroupSummary::getSeedsExact));
     }
 
-    private static boolean missesTopics(List<GroupSummary> remotes) {
-        return remotes.stream().anyMatch(remote -> remote.getMissedTopicsCount() > 0);
+    private static boolean missesTopics(GroupSummary local, List<GroupSummary> remotes) {
+        return local.getUnfinishedDeletedTopicsCount() > 0
+                || remotes.stream().anyMatch(remote -> remote.getMissedTopicsCount() > 0);
     }
 
     private static boolean hasPositions(GroupSummary summary, TranslationState... states) {

@@ -70,6 +70,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
      * @param missingTopics topics with checkpoints for partitions that the target does not have
      * @param missedTopics topics that the group reads at a source, and that its subscription would not match here
      * @param unverifiedTopics topics that have another name here, where brokers do not know the group's pattern
+     * @param unfinishedDeletedTopics deleted topics whose unread records a source holds and the target does not
      */
     public record Group(
             String group,
@@ -85,6 +86,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
             List<String> missingTopics,
             List<String> missedTopics,
             List<String> unverifiedTopics,
+            List<String> unfinishedDeletedTopics,
             List<String> conflictSites) {}
 
     /** Returns whether there are groups, and all can start at the target with no skip and no repeat. */
@@ -113,10 +115,5 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
                 .map(group -> "Group %s is in state %s with %d of %d positions clamped, and may repeat records."
                         .formatted(group.group(), group.state(), group.clampedPositionCount(), group.positionCount()))
                 .toList();
-    }
-
-    /** Returns whether waiting could improve the state of any group. */
-    public boolean hasPendingGroups() {
-        return groups.stream().anyMatch(group -> group.state().isPending());
     }
 }

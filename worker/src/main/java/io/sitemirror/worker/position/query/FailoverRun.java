@@ -15,6 +15,7 @@ public final class FailoverRun {
     private final Set<String> answeredSites = new HashSet<>();
     private final Set<String> resolvedGroups = new HashSet<>();
     private List<String> groupsToResolve = List.of();
+    private boolean pending;
 
     /** Starts a move from {@code source}, or from all other sites if that is null. */
     public FailoverRun(String groupPattern, String target, @Nullable String source) {
@@ -39,14 +40,17 @@ public final class FailoverRun {
         }
         answeredSites.addAll(response.getCompleteSitesList());
         resolvedGroups.addAll(groupsToResolve);
-        FailoverReport report = new FailoverAssessment(
-                        response, target, source, queryMs, elapsedMs, answeredSites, resolvedGroups)
-                .createReport();
-        groupsToResolve = report.groups().stream()
-                .filter(group -> group.state() == FailoverReport.State.CONFLICT
-                        && (group.activeSites().isEmpty() || group.activeSites().contains(target)))
-                .map(FailoverReport.Group::group)
-                .toList();
+        FailoverAssessment assessment =
+                new FailoverAssessment(response, target, source, queryMs, elapsedMs, answeredSites, resolvedGroups);
+        FailoverReport report = assessment.createReport();
+        groupsToResolve = assessment.findResolvableGroups(report);
+        pending = report.groups().stream()
+                .anyMatch(group -> group.state().isPending() && assessment.coversConflict(group));
         return report;
+    }
+
+    /** Returns whether waiting could improve the state of any group in the last report. */
+    public boolean hasPendingGroups() {
+        return pending;
     }
 }

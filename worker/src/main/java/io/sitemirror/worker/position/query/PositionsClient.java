@@ -82,7 +82,7 @@ public final class PositionsClient {
         FailoverRun run = new FailoverRun(groups.toString(), site, source);
         while (true) {
             FailoverReport report = assessFailover(run, getElapsedMs(startNanos));
-            if (!report.hasPendingGroups() || getElapsedMs(startNanos) >= timeout.toMillis()) {
+            if (!run.hasPendingGroups() || getElapsedMs(startNanos) >= timeout.toMillis()) {
                 return report;
             }
             onProgress.accept(report);

@@ -1,0 +1,199 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.FailoverReport.State;
+import io.sitemirror.worker.position.query.FailoverRun;
+import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@code failover} against the workers' servers while topics come and go, or other sites are involved. */
+class FailoverEvidenceTest extends PositionScenario {
+    private static final String READER = "reader";
+
+    private final List<FailoverReport> reports = new ArrayList<>();
+
+    @Test
+    void deletedTopicThatWasReadToItsEndBlocksNoMove() {
+        runReader(east, 1_000);
+        deleteOrigin(north, "orders");
+        assertThat(runFailover(north, null).state()).isEqualTo(State.READY);
+
+        removeTopic(east, "north.orders");
+        removeTopic(harbor, "north.orders");
+        assertThat(runFailover(harbor, null).state()).isEqualTo(State.READY);
+    }
+
+    @Test
+    void namesADeletedTopicWhoseUnreadRecordsOnlyTheSourceHolds() {
+        runReader(east, 400);
+        deleteOrigin(north, "orders");
+
+        FailoverReport.Group group = runFailover(north, null);
+        assertThat(group.state()).isEqualTo(State.WOULD_SKIP);
+        assertThat(group.skippedRecordCount()).isNull();
+        assertThat(runFailover(harbor, null).state()).isEqualTo(State.READY);
+    }
+
+    @Test
+    void doesNotWaitForRecordsThatWereDeletedBeforeTheyWereCopied() {
+        harbor.setEndOffset(ORIGIN, 500);
+        runReader(east, 1_000);
+        deleteOrigin(north, "orders");
+
+        assertThat(runFailover(harbor, null).state()).isEqualTo(State.READY);
+    }
+
+    @Test
+    void doesNotWaitForPartitionsThatTheOriginNoLongerHas() {
+        runReader(east, 1_000);
+        mesh.sites.forEach(site -> site.setPartitionCount(2));
+        mesh.advanceSeconds(5);
+        mesh.sites.forEach(site -> site.setPartitionCount(1));
+
+        assertThat(runFailover(north, null).state()).isEqualTo(State.READY);
+    }
+
+    @Test
+    void waitsForTheMissingCopyOfALiveOriginAlsoWhileAnotherSiteIsDark() {
+        runReader(north, 400);
+        removeTopic(east, "north.orders");
+        assertThat(runFailover(east, null).state()).isEqualTo(State.COPY_BEHIND);
+
+        mesh.isolateSite(harbor);
+        mesh.advanceSeconds(20);
+        assertThat(runFailover(east, null).state()).isEqualTo(State.COPY_BEHIND);
+    }
+
+    @Test
+    void unreadTopicWithRecordsBlocksNoMove() {
+        runReader(north, 400);
+        createDeadLetterTopic(List.of(north, east));
+
+        FailoverReport.Group group = runFailover(east, null);
+        assertThat(group.state()).isEqualTo(State.READY);
+        assertThat(group.repeatedRecordCount()).isZero();
+    }
+
+    @Test
+    void unreadTopicWithoutACopyBlocksNoMove() {
+        runReader(north, 400);
+        createDeadLetterTopic(List.of(north));
+
+        assertThat(runFailover(east, null).state()).isEqualTo(State.READY);
+    }
+
+    @Test
+    void groupThatItsSourceNoLongerExportsIsNotReady() {
+        runReader(north, 400);
+        mesh.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor}]"));
+        removeTopic(north, "east.orders");
+
+        FailoverReport.Group group = runFailover(east, "north");
+        assertThat(group.state()).isEqualTo(State.PARTLY_MIRRORED);
+        assertThat(group.repeatedRecordCount()).isNull();
+    }
+
+    @Test
+    void groupOfAnExcludedTopicIsActiveAtItsSource() {
+        north.joinGroup(READER, List.of(ORIGIN));
+        north.commitPosition(READER, ORIGIN, 200);
+        mesh.advanceSeconds(5);
+        north.catalog.set(new TopicCatalog(true, Map.of(), Map.of(), Map.of("orders", "excluded")));
+        assertThat(runFailover(east, null).state()).isEqualTo(State.ACTIVE_AT_SOURCE);
+
+        north.commitPosition(READER, ORIGIN, 900);
+        north.leaveGroup(READER);
+        assertThat(runFailover(east, null).state()).isEqualTo(State.PARTLY_MIRRORED);
+    }
+
+    @Test
+    void leavesAConflictOfASiteOtherThanTheSourceAndDoesNotWaitForIt() {
+        createConflictWithReaderAtNorth();
+
+        assertThat(runFailover(east, "harbor").state()).isEqualTo(State.CONFLICT);
+        assertThat(reports).hasSize(1);
+        north.leaveGroup(READER);
+        mesh.advanceSeconds(15);
+        assertThat(north.fetchPosition(READER, ORIGIN)).isEqualTo(200);
+        assertThat(runFailover(east, "north").conflictSites()).isEmpty();
+    }
+
+    @Test
+    void leavesAConflictWhoseRunningSiteStopsAnswering() {
+        createConflictWithReaderAtNorth();
+        mesh.simulation.schedule(Duration.ofSeconds(5), () -> mesh.isolateSite(north));
+
+        assertThat(runFailover(east, null).state()).isEqualTo(State.CONFLICT);
+    }
+
+    private void createConflictWithReaderAtNorth() {
+        north.joinGroup(READER, List.of(ORIGIN));
+        east.joinGroup(READER, List.of(ORIGIN));
+        north.commitPosition(READER, ORIGIN, 200);
+        east.commitPosition(READER, ORIGIN, 900);
+        east.leaveGroup(READER);
+        mesh.advanceSeconds(15);
+        assertThat(east.hasConflict(READER, ORIGIN)).isTrue();
+    }
+
+    private void runReader(SimulatedSite site, long position) {
+        site.joinGroup(READER, SimulatedMesh.SITE_NAMES);
+        SimulatedMesh.SITE_NAMES.forEach(origin -> site.commitPosition(READER, origin, position));
+        mesh.advanceSeconds(3);
+        site.leaveGroup(READER);
+        mesh.advanceSeconds(10);
+    }
+
+    /** Creates the copies of a new topic of Harbor at {@code sites}. */
+    private void createDeadLetterTopic(List<SimulatedSite> sites) {
+        OriginTopic origin = new OriginTopic("harbor", "orders-dlt", new Uuid(1, 1), 1, Map.of());
+        RemoteTopic copy = new RemoteTopic(origin, "harbor.orders-dlt", origin.topicId(), 1, 1 << 20, true);
+        sites.forEach(site -> putCopy(site, copy));
+        mesh.advanceSeconds(5);
+    }
+
+    private void deleteOrigin(SimulatedSite origin, String topic) {
+        removeTopic(origin, topic);
+        for (SimulatedSite site : mesh.sites) {
+            RemoteTopic copy = site.catalog.get().remoteTopics().get(origin.name + "." + topic);
+            if (copy != null) {
+                putCopy(site, new RemoteTopic(copy.origin(), copy.name(), copy.topicId(), 1, 1 << 20, false));
+            }
+        }
+    }
+
+    private static void putCopy(SimulatedSite site, RemoteTopic copy) {
+        Map<String, RemoteTopic> copies = new HashMap<>(site.catalog.get().remoteTopics());
+        copies.put(copy.name(), copy);
+        site.catalog.set(new TopicCatalog(true, site.catalog.get().exportedTopics(), copies, Map.of()));
+    }
+
+    private static void removeTopic(SimulatedSite site, String name) {
+        Map<String, OriginTopic> origins = new HashMap<>(site.catalog.get().exportedTopics());
+        Map<String, RemoteTopic> copies = new HashMap<>(site.catalog.get().remoteTopics());
+        site.coordinator.commitOffset(READER, new TopicPartition(name, 0), null);
+        origins.remove(name);
+        copies.remove(name);
+        site.catalog.set(new TopicCatalog(true, origins, copies, Map.of()));
+    }
+
+    private FailoverReport.Group runFailover(SimulatedSite target, @Nullable String source) {
+        mesh.advanceSeconds(3);
+        new SimulatedCommands(mesh, reports::add)
+                .runFailover(target, new FailoverRun(READER, target.name, source), Duration.ofSeconds(30));
+        return reports.get(reports.size() - 1).groups().get(0);
+    }
+}
