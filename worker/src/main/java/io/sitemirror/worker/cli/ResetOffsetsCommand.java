@@ -7,9 +7,11 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.TimestampSearch;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
@@ -30,6 +32,8 @@ import picocli.CommandLine.Option;
         description =
                 "Move a stopped group to the first records at or after a time. Unlike Kafka's own lookup, this is exact in copies.")
 final class ResetOffsetsCommand implements Callable<Integer> {
+    private static final Duration COMPLETENESS_TIMEOUT = Duration.ofSeconds(10);
+
     record PartitionOffset(String topic, int partition, long offset) {}
 
     record Report(boolean executed, List<PartitionOffset> offsets) {}
@@ -57,6 +61,11 @@ final class ResetOffsetsCommand implements Callable<Integer> {
     @Option(names = "--execute", description = "Commit the offsets. Without this option, they are only printed.")
     private boolean execute;
 
+    @Option(
+            names = "--allow-incomplete",
+            description = "Use the end of a copy that is not known to be complete until TIME.")
+    private boolean allowIncomplete;
+
     @Mixin
     private Output output;
 
@@ -65,7 +74,8 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         if (time.toEpochSecond() < 0 || time.getYear() > 9_999) {
             throw new InvalidConfigException("--to-datetime is " + time + ", but must be in the years 1970 to 9999.");
         }
-        KafkaClients clients = options.loadSite().createKafkaClients();
+        LocalSite site = options.loadSite();
+        KafkaClients clients = site.createKafkaClients();
         try (KafkaConsumer<byte[], byte[]> consumer =
                         clients.createConsumer("reset-offsets", IsolationLevel.READ_COMMITTED, Map.of());
                 Admin admin = clients.createAdmin("reset-offsets")) {
@@ -74,8 +84,7 @@ final class ResetOffsetsCommand implements Callable<Integer> {
                     .distinct()
                     .flatMap(topic -> listPartitions(consumer, topic))
                     .toList();
-            Map<TopicPartition, Long> offsets = TimestampSearch.findOffsets(
-                    consumer, partitions, time.toInstant().toEpochMilli());
+            Map<TopicPartition, Long> offsets = findOffsets(site, consumer, partitions);
             if (execute) {
                 admin.alterConsumerGroupOffsets(
                                 group,
@@ -101,6 +110,39 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         } catch (KafkaException e) {
             throw new IOException("Cannot read " + String.join(", ", topics) + ": " + e.getMessage(), e);
         }
+    }
+
+    /** The end of a copy stands for the time only if the origin has no earlier record that is yet to arrive. */
+    private Map<TopicPartition, Long> findOffsets(
+            LocalSite site, KafkaConsumer<byte[], byte[]> consumer, List<TopicPartition> partitions)
+            throws IOException, InterruptedException {
+        long timestampMs = time.toInstant().toEpochMilli();
+        Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
+        Map<TopicPartition, Long> offsets = TimestampSearch.findOffsets(consumer, partitions, timestampMs);
+        Set<String> origins = partitions.stream()
+                .filter(partition ->
+                        requireNonNull(offsets.get(partition)) >= requireNonNull(endOffsets.get(partition)))
+                .flatMap(partition -> site.getOtherSites().stream()
+                        .filter(origin -> partition.topic().startsWith(origin + ".")))
+                .collect(Collectors.toSet());
+        if (allowIncomplete || origins.isEmpty()) {
+            return offsets;
+        }
+        try (WorkerClient workers = new WorkerClient(site)) {
+            Set<String> incompleteOrigins = new CompletenessWaiter(workers::fetchStatus, COMPLETENESS_TIMEOUT)
+                    .findIncompleteOrigins(origins, time.toInstant());
+            if (!incompleteOrigins.isEmpty()) {
+                throw new IOException("The copies from " + String.join(", ", incompleteOrigins)
+                        + " are not known to be complete until then.");
+            }
+        } catch (IOException e) {
+            throw new IOException(
+                    "Nothing was changed, because a copy has no record at or after " + time + ". " + e.getMessage()
+                            + " Wait until 'sitemirror status' shows that time, or run the command at the origin."
+                            + " With --allow-incomplete, the group also receives the earlier records that arrive later.",
+                    e);
+        }
+        return TimestampSearch.findOffsets(consumer, partitions, timestampMs);
     }
 
     private static Stream<TopicPartition> listPartitions(KafkaConsumer<?, ?> consumer, String topic) {

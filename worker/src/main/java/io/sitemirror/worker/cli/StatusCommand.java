@@ -62,8 +62,8 @@ final class StatusCommand implements Callable<Integer> {
                     flow.blockedPartitionCount(),
                     formatCount(Math.round(flow.recordsPerS())),
                     formatBacklog(flow),
-                    formatDuration(hasReports(flow) ? flow.lagMs() : null),
-                    hasReports(flow) ? formatTimeAgo(flow.lagMs()) : "unknown",
+                    formatDuration(flow.hasKnownLag() ? flow.lagMs() : null),
+                    flow.hasKnownLag() ? formatTimeAgo(flow.lagMs()) : "unknown",
                     formatRecovery(flow)
                 }));
         output.printTable(Table.of(

@@ -11,11 +11,13 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
@@ -30,11 +32,15 @@ final class EndOffsetPoller implements ConnectionHandler {
     private static final long MIN_LAG_NANOS = Duration.ofSeconds(2).toNanos();
     private static final int MAX_IDLE_INTERVAL_COUNT = 30;
 
+    /** Keeps a request below 3 MB, even if each stream has its own topic with a name of 249 characters. */
+    private static final int MAX_STREAMS_PER_REQUEST = 10_000;
+
     private final Scheduler scheduler;
     private final Collection<InboundStream> streams;
     private final Function<ConnectionHandler, ReconnectingConnection> connectionFactory;
     private final Cancellable timer;
     private final List<InboundStream> requestedStreams = new ArrayList<>();
+    private final Queue<InboundStream> queuedStreams = new ArrayDeque<>();
     private @Nullable ReconnectingConnection connection;
     private long requestNanos;
     private int idleIntervalCount;
@@ -73,10 +79,12 @@ final class EndOffsetPoller implements ConnectionHandler {
             }
         }
         requestedStreams.clear();
+        sendNextRequest();
     }
 
     @Override
     public void onClose(Throwable cause) {
+        queuedStreams.clear();
         requestedStreams.clear();
     }
 
@@ -95,19 +103,31 @@ final class EndOffsetPoller implements ConnectionHandler {
         if (connection == null) {
             connection = connectionFactory.apply(this);
         } else if (connection.isOpen()) {
-            requestNanos = nowNanos;
-            EndOffsetRequest.Builder request = EndOffsetRequest.newBuilder();
-            streamsByTopic.forEach((topicId, topicStreams) -> {
-                requestedStreams.addAll(topicStreams);
-                request.addTopicsBuilder()
-                        .setName(topicStreams.get(0).getPartition().topic())
-                        .setTopicId(TopicIds.toProto(topicId))
-                        .addAllPartitions(topicStreams.stream()
-                                .map(stream -> stream.getPartition().partition())
-                                .toList());
-            });
-            connection.send(request.build());
+            streamsByTopic.values().forEach(queuedStreams::addAll);
+            sendNextRequest();
         }
+    }
+
+    private void sendNextRequest() {
+        if (connection == null || queuedStreams.isEmpty()) {
+            return;
+        }
+        requestNanos = scheduler.getNanoTime();
+        EndOffsetRequest.Builder request = EndOffsetRequest.newBuilder();
+        Uuid topicId = null;
+        while (!queuedStreams.isEmpty() && requestedStreams.size() < MAX_STREAMS_PER_REQUEST) {
+            InboundStream stream = queuedStreams.remove();
+            if (!stream.getTopicId().equals(topicId)) {
+                topicId = stream.getTopicId();
+                request.addTopicsBuilder()
+                        .setName(stream.getPartition().topic())
+                        .setTopicId(TopicIds.toProto(topicId));
+            }
+            request.getTopicsBuilder(request.getTopicsCount() - 1)
+                    .addPartitions(stream.getPartition().partition());
+            requestedStreams.add(stream);
+        }
+        connection.send(request.build());
     }
 
     private void closeConnection() {
@@ -115,6 +135,7 @@ final class EndOffsetPoller implements ConnectionHandler {
             connection.close();
             connection = null;
         }
+        queuedStreams.clear();
         requestedStreams.clear();
     }
 }

@@ -36,7 +36,8 @@ final class MetricsPage {
     static byte[] render(String site, boolean member, List<LinkBudget> budgets, WorkerReport report)
             throws IOException {
         MetricsPage page = new MetricsPage(site);
-        page.addWorker(member, report);
+        // The last assignment remains while the group coordinator is unavailable.
+        page.addWorker(member && !report.problemCounts().containsKey("worker_group_unavailable"), report);
         page.addFlows(report.current().flows());
         page.addCheckpoints(report.current().checkpoints());
         page.addLinks(budgets, report.current().traffic());
@@ -47,7 +48,10 @@ final class MetricsPage {
 
     private void addWorker(boolean member, WorkerReport report) {
         new Series<>(List.of(Runtime.getRuntime()), runtime -> Labels.EMPTY)
-                .addGauge("worker_member", "1 if the worker is in its site's assignment.", runtime -> member ? 1 : 0)
+                .addGauge(
+                        "worker_member",
+                        "1 if the worker is in its site's assignment and reaches its group coordinator.",
+                        runtime -> member ? 1 : 0)
                 .addGauge(
                         "worker_uptime_seconds",
                         "Time since the worker started.",

@@ -116,6 +116,7 @@ public final class CompatibilityTopics implements AutoCloseable {
         SiteStatus status = getResult(context.status().get());
         if (status.workers().stream().allMatch(SiteStatus.Worker::reachable)) {
             sendRecords(status.flows().stream()
+                    .filter(SiteStatus.Flow::hasKnownLag)
                     .filter(flow -> flow.activePartitionCount() > 0)
                     .map(flow ->
                             MirrorMakerRecords.createHeartbeat(flow.origin(), context.site(), nowMs - flow.lagMs()))

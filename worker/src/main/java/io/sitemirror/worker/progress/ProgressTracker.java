@@ -4,6 +4,7 @@ import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.progress.ProgressKey.Kind;
+import io.sitemirror.worker.status.StoredAges;
 import io.sitemirror.worker.status.WorkerSample;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * the figures that the previous owner stored. Thread-safe.
  */
 final class ProgressTracker {
-    /** A stored time that is at most this old at a takeover belongs to a shard that was current. */
-    private static final long MAX_CURRENT_AGE_MS = 5_000;
 
     /** A component's status includes a new shard after this time. */
     private static final long STATUS_DELAY_MS = 2_000;
@@ -56,7 +55,8 @@ final class ProgressTracker {
                                 Kind.POSITIONS, source.source(), source.ageMs(), source.initialImportComplete())))
                         .toList(),
                 sample.traffic(),
-                sample.unsent());
+                sample.unsent(),
+                update.findStoredAges());
     }
 
     /** Returns the wall-clock time up to which each owned shard was complete in the last sample. */
@@ -78,9 +78,7 @@ final class ProgressTracker {
         }
 
         long continueAge(Kind kind, String remoteSite, long measuredAgeMs, boolean caughtUp) {
-            List<WorkerInfo> owners = kind == Kind.POSITIONS
-                    ? assignment.positionOwners()
-                    : assignment.sinkOwners().getOrDefault(remoteSite, List.of());
+            List<WorkerInfo> owners = getOwners(kind, remoteSite);
             long measuredMs = nowMs - measuredAgeMs;
             long oldestMs = measuredMs;
             for (int shard = 0; shard < owners.size(); shard++) {
@@ -99,11 +97,38 @@ final class ProgressTracker {
             return nowMs - oldestMs;
         }
 
+        /** Returns the ages of the shards that {@link #continueAge} has not covered, or null while the times are loading. */
+        @Nullable
+        StoredAges findStoredAges() {
+            StoredAges ages = new StoredAges(new HashMap<>(), new HashMap<>());
+            for (String remoteSite : assignment.sinkOwners().keySet()) {
+                for (Kind kind : Kind.values()) {
+                    for (int shard = 0; shard < getOwners(kind, remoteSite).size(); shard++) {
+                        ProgressKey key = new ProgressKey(kind, remoteSite, shard);
+                        Long storedMs = storedTimes.apply(key);
+                        if (storedMs == null) {
+                            return null;
+                        }
+                        if (!ownerships.containsKey(key)) {
+                            (kind == Kind.RECORDS ? ages.recordsMs() : ages.positionsMs())
+                                    .computeIfAbsent(remoteSite, unused -> new HashMap<>())
+                                    .put(shard, storedMs == Long.MAX_VALUE ? storedMs : nowMs - storedMs);
+                        }
+                    }
+                }
+            }
+            return ages;
+        }
+
+        private List<WorkerInfo> getOwners(Kind kind, String remoteSite) {
+            return kind == Kind.POSITIONS
+                    ? assignment.positionOwners()
+                    : assignment.sinkOwners().getOrDefault(remoteSite, List.of());
+        }
+
         private @Nullable Ownership findOwnership(ProgressKey key) {
             Long storedMs = previous.containsKey(key) ? null : storedTimes.apply(key);
-            return storedMs == null
-                    ? previous.get(key)
-                    : new Ownership(nowMs, nowMs - storedMs > MAX_CURRENT_AGE_MS ? storedMs : Long.MAX_VALUE, storedMs);
+            return storedMs == null ? previous.get(key) : new Ownership(nowMs, storedMs, storedMs);
         }
     }
 }

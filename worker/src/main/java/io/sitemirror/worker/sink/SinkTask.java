@@ -199,7 +199,7 @@ final class SinkTask {
         }
     }
 
-    /** Summarizes the partitions that should be copied. Paused ones count only towards the retention margin. */
+    /** Summarizes the partitions that their origin exports, including paused ones. */
     private FlowStatus summarizeFlow(String origin, long nowNanos) {
         List<RecordQueue> queues = new ArrayList<>();
         int activeCount = 0;
@@ -215,10 +215,12 @@ final class SinkTask {
             for (PartitionWriter partition : shard.getValue().getPartitions()) {
                 CopySettings settings = partition.getSettings();
                 long lagMs = Math.max(0, nowNanos - partition.getQueue().getCaughtUpNanos()) / 1_000_000;
-                if (settings.retentionMs() != Long.MAX_VALUE && (partition.isEnabled() || settings.paused())) {
+                boolean expected = partition.isEnabled()
+                        || (settings.paused() && settings.topic().exported());
+                if (settings.retentionMs() != Long.MAX_VALUE && expected) {
                     retentionMarginMs = Math.min(retentionMarginMs, settings.retentionMs() - lagMs);
                 }
-                if (partition.isEnabled()) {
+                if (expected) {
                     queues.add(partition.getQueue());
                     activeCount += partition.isActive() ? 1 : 0;
                     blockedCount += partition.isBlocked() ? 1 : 0;

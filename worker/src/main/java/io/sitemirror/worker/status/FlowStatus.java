@@ -34,16 +34,19 @@ public record FlowStatus(
     }
 
     public FlowStatus withLag(long newLagMs) {
-        return createCopy(newLagMs, catchUp);
+        return createCopy(backlogAgeMs, newLagMs, initialCopyPending, catchUp);
     }
 
-    /** Returns this status with a {@link CatchUpStatus#unchangedMs} of 0, which keeps the site from being ready. */
+    /** Returns this status for a later assignment, of whose new partitions nothing is known. */
     public FlowStatus withChangedCatchUp() {
         return createCopy(
-                lagMs, new CatchUpStatus(catchUp.laggingPartitionCount(), 0, catchUp.joiningPartitionCount()));
+                Long.MAX_VALUE,
+                lagMs,
+                true,
+                new CatchUpStatus(catchUp.laggingPartitionCount(), 0, catchUp.joiningPartitionCount()));
     }
 
-    private FlowStatus createCopy(long newLagMs, CatchUpStatus newCatchUp) {
+    private FlowStatus createCopy(long newBacklogAgeMs, long newLagMs, boolean copyPending, CatchUpStatus newCatchUp) {
         return new FlowStatus(
                 origin,
                 partitionCount,
@@ -52,9 +55,9 @@ public record FlowStatus(
                 copiedRecords,
                 copiedBytes,
                 backlogRecords,
-                backlogAgeMs,
+                newBacklogAgeMs,
                 newLagMs,
-                initialCopyPending,
+                copyPending,
                 retentionMarginMs == Long.MAX_VALUE ? retentionMarginMs : retentionMarginMs - (newLagMs - lagMs),
                 newCatchUp);
     }

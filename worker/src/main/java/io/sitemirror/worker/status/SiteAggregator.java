@@ -1,7 +1,10 @@
 package io.sitemirror.worker.status;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -16,11 +19,16 @@ public final class SiteAggregator {
     public record LinkBudget(String name, List<String> remoteSites, long bitsPerSecond) {}
 
     private final List<WorkerReport> reports;
+    private final List<StoredAges> storedAges;
     private final int workerCount;
 
     private SiteAggregator(List<WorkerReport> reports, int workerCount) {
         this.workerCount = workerCount;
         this.reports = reports;
+        storedAges = reports.stream()
+                .map(report -> report.current().storedAges())
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     public static SiteStatus aggregate(
@@ -50,8 +58,16 @@ public final class SiteAggregator {
     private SiteStatus.Flow aggregateFlow(String origin) {
         Selection<FlowStatus> flows = new Selection<>(
                 sample -> sample.flows().stream().filter(flow -> flow.origin().equals(origin)));
-        boolean backlogKnown =
-                flows.getCurrent().filter(FlowStatus::hasKnownBacklog).count() >= workerCount;
+        OptionalLong storedLagMs = findUnreportedAge(StoredAges::recordsMs, origin);
+        long lagMs = Math.max(flows.getMax(FlowStatus::lagMs), storedLagMs.orElse(0));
+        // Without the stored times, a worker's lag starts at its takeover.
+        boolean lagKnown = storedAges.isEmpty()
+                ? flows.getCurrent().filter(flow -> !flow.initialCopyPending()).count() >= workerCount
+                : lagMs != Long.MAX_VALUE;
+        // A report without stored ages does not tell which shards it covers.
+        boolean shardUnreported = storedLagMs.isPresent() && storedAges.size() == reports.size();
+        boolean backlogKnown = !shardUnreported
+                && flows.getCurrent().filter(FlowStatus::hasKnownBacklog).count() >= workerCount;
         return new SiteStatus.Flow(
                 origin,
                 flows.getSum(FlowStatus::partitionCount),
@@ -61,14 +77,30 @@ public final class SiteAggregator {
                 flows.getRate(FlowStatus::copiedBytes),
                 backlogKnown ? flows.getSum(FlowStatus::backlogRecords) : null,
                 flows.getMax(flow -> Math.min(flow.backlogAgeMs(), flow.lagMs())),
-                flows.getMax(FlowStatus::lagMs),
+                lagKnown ? lagMs : SiteStatus.Flow.UNKNOWN_LAG_MS,
                 backlogKnown ? estimateRecoverySeconds(flows) : null,
-                aggregateCatchUp(flows));
+                aggregateCatchUp(flows, shardUnreported));
     }
 
-    private CatchUpStatus aggregateCatchUp(Selection<FlowStatus> flows) {
+    /** Returns the highest stored age among the shards that no report is known to cover. */
+    private OptionalLong findUnreportedAge(
+            Function<StoredAges, Map<String, Map<Integer, Long>>> selector, String remoteSite) {
+        List<Map<Integer, Long>> agesByWorker = storedAges.stream()
+                .map(ages -> selector.apply(ages).getOrDefault(remoteSite, Map.of()))
+                .toList();
+        Map<Integer, Long> agesByShard = new HashMap<>();
+        agesByWorker.forEach(ages -> ages.forEach((shard, ageMs) -> agesByShard.merge(shard, ageMs, Math::min)));
+        agesByWorker.forEach(ages -> agesByShard.keySet().retainAll(ages.keySet()));
+        // A worker of release 0.1.0 covers shards for which it stores no time.
+        return agesByShard.values().stream()
+                .mapToLong(Long::longValue)
+                .filter(ageMs -> ageMs != Long.MAX_VALUE || storedAges.size() == reports.size())
+                .max();
+    }
+
+    private CatchUpStatus aggregateCatchUp(Selection<FlowStatus> flows, boolean shardUnreported) {
         // A worker reports no flow until it has its assignment and the topic catalog.
-        boolean complete = flows.getCurrent().count() == reports.size();
+        boolean complete = !shardUnreported && flows.getCurrent().count() == reports.size();
         return new CatchUpStatus(
                 flows.getSum(flow -> flow.catchUp().laggingPartitionCount()),
                 complete ? flows.getMin(flow -> flow.catchUp().unchangedMs()) : 0,
@@ -86,14 +118,17 @@ public final class SiteAggregator {
     private CheckpointStatus aggregateCheckpoints(String source) {
         Selection<CheckpointStatus> checkpoints = new Selection<>(sample -> sample.checkpoints().stream()
                 .filter(checkpoint -> checkpoint.source().equals(source)));
+        long storedAgeMs = findUnreportedAge(StoredAges::positionsMs, source).orElse(0);
+        boolean ageKnown = storedAgeMs != Long.MAX_VALUE;
         return new CheckpointStatus(
                 source,
                 (int) checkpoints.getSum(CheckpointStatus::groupCount),
                 checkpoints.getSum(CheckpointStatus::clampedPositionCount),
                 (int) checkpoints.getSum(CheckpointStatus::conflictCount),
                 checkpoints.getSum(CheckpointStatus::translatedPositions),
-                checkpoints.getMax(CheckpointStatus::ageMs),
-                checkpoints.getCurrent().findAny().isPresent()
+                Math.max(checkpoints.getMax(CheckpointStatus::ageMs), ageKnown ? storedAgeMs : 0),
+                ageKnown
+                        && checkpoints.getCurrent().findAny().isPresent()
                         && checkpoints.getCurrent().allMatch(CheckpointStatus::initialImportComplete));
     }
 

@@ -25,6 +25,7 @@ public record SiteStatus(
      *
      * @param backlogRecords null if it is unknown
      * @param backlogAgeMs time since the backlog was last known
+     * @param lagMs {@link #UNKNOWN_LAG_MS} if it is unknown
      * @param estimatedRecoveryS 0 if current; null if behind and not catching up
      */
     public record Flow(
@@ -38,7 +39,14 @@ public record SiteStatus(
             long backlogAgeMs,
             long lagMs,
             @Nullable Double estimatedRecoveryS,
-            CatchUpStatus catchUp) {}
+            CatchUpStatus catchUp) {
+        /** The largest exact JSON integer, which exceeds every threshold that a script compares a lag with. */
+        public static final long UNKNOWN_LAG_MS = (1L << 53) - 1;
+
+        public boolean hasKnownLag() {
+            return lagMs != UNKNOWN_LAG_MS;
+        }
+    }
 
     /**
      * The traffic with one other site, as rates and as cumulative counters per service.

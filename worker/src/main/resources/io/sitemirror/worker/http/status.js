@@ -10,6 +10,10 @@ const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => (count === null ? "unknown" : Math.round(count).toLocaleString("en"));
 const formatMegabits = (bitsPerSecond) => (bitsPerSecond / 1e6).toFixed(1);
 
+function getLagMs(flow) {
+  return flow.lag_ms === Number.MAX_SAFE_INTEGER ? null : flow.lag_ms;
+}
+
 function formatDuration(milliseconds) {
   if (milliseconds === null) return "unknown";
   return milliseconds < 1000 ? `${Math.round(milliseconds)} ms` : `${(milliseconds / 1000).toFixed(1)} s`;
@@ -66,7 +70,7 @@ function renderOverview(status) {
 
 function renderCharts(status) {
   const timeMs = Date.now();
-  const lag = new Map(status.flows.map((flow) => [flow.origin, flow.lag_ms / 1000]));
+  const lag = new Map(status.flows.map((flow) => [flow.origin, getLagMs(flow) / 1000]));
   const age = new Map(status.checkpoints.map((checkpoint) => [checkpoint.source, checkpoint.age_ms / 1000]));
   history = [...history.filter((sample) => timeMs - sample.timeMs < HISTORY_MS), { timeMs, lag, age }];
   for (const name of ["lag", "age"]) {
@@ -84,7 +88,7 @@ function renderTables(status) {
       formatCount(flow.blocked_partition_count),
       formatCount(flow.records_per_s),
       formatCount(flow.backlog_records),
-      formatDuration(flow.lag_ms),
+      formatDuration(getLagMs(flow)),
       flow.estimated_recovery_s === 0 ? "current" : formatDuration(flow.estimated_recovery_s && flow.estimated_recovery_s * 1000),
       formatCount(status.checkpoints[index].group_count),
       formatDuration(status.checkpoints[index].age_ms),

@@ -87,11 +87,7 @@ class HttpEndpointsIT {
     void reportsHealthAndReadiness() throws IOException {
         assertThat(sendRequest("GET /health", "localhost")).startsWith("HTTP/1.1 503");
 
-        membership
-                .getAssignments()
-                .set(Map.of(
-                        "harbor",
-                        new SiteAssignment("harbor", 1, List.of(SELF), SELF, List.of(SELF), Map.of(), List.of(SELF))));
+        assignWorker();
 
         assertThat(sendRequest("GET /health", "localhost")).startsWith("HTTP/1.1 200");
         assertThat(sendRequest("GET /ready", "localhost"))
@@ -100,6 +96,17 @@ class HttpEndpointsIT {
         assertThat(sendRequest("GET /ready?ignore=east", "localhost"))
                 .startsWith("HTTP/1.1 200")
                 .contains("ready\n1 of 3000 partitions from north are stalled");
+    }
+
+    @Test
+    void workerWithoutItsCoordinatorIsHealthyButNoMember() throws IOException {
+        assignWorker();
+        assertThat(sendRequest("GET /metrics", "localhost")).contains("sitemirror_worker_member{site=\"harbor\"} 1.0");
+
+        problems.report("worker_group_unavailable", "127.0.0.1:13", "No broker answers.", "Check the brokers.");
+
+        assertThat(sendRequest("GET /metrics", "localhost")).contains("sitemirror_worker_member{site=\"harbor\"} 0.0");
+        assertThat(sendRequest("GET /health", "localhost")).startsWith("HTTP/1.1 200");
     }
 
     @Test
@@ -183,6 +190,14 @@ class HttpEndpointsIT {
                         "<meter",
                         "<td>&lt;img src=x&gt;-0</td>",
                         "<td>&lt;b&gt;billing&amp;x</td>");
+    }
+
+    private void assignWorker() {
+        membership
+                .getAssignments()
+                .set(Map.of(
+                        "harbor",
+                        new SiteAssignment("harbor", 1, List.of(SELF), SELF, List.of(SELF), Map.of(), List.of(SELF))));
     }
 
     private String sendRequest(String requestLine, String host) throws IOException {

@@ -15,6 +15,7 @@ import io.sitemirror.worker.status.CatchUpStatus;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.status.StoredAges;
 import io.sitemirror.worker.status.WorkerReporter;
 import io.sitemirror.worker.status.WorkerSample;
 import io.sitemirror.worker.testing.EmbeddedKafka;
@@ -94,6 +95,7 @@ class ProgressLogIT {
                         "north", 1, 1, 0, 0, 0, 0, 0, ageMs, !caughtUp, Long.MAX_VALUE, new CatchUpStatus(0, 0, 0))),
                 List.of(new CheckpointStatus("north", 1, 0, 0, 0, ageMs, caughtUp)),
                 List.of(),
-                List.of());
+                List.of(),
+                new StoredAges(Map.of(), Map.of()));
     }
 }

@@ -1,0 +1,109 @@
+package io.sitemirror.worker.progress;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.coordination.Membership;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.status.CatchUpStatus;
+import io.sitemirror.worker.status.CheckpointStatus;
+import io.sitemirror.worker.status.FlowStatus;
+import io.sitemirror.worker.status.Json;
+import io.sitemirror.worker.status.SiteAggregator;
+import io.sitemirror.worker.status.SiteStatus;
+import io.sitemirror.worker.status.WorkerReport;
+import io.sitemirror.worker.status.WorkerSample;
+import io.sitemirror.worker.testing.StaticMembership;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** The status of a site while the shards of its second worker move to the first. */
+class TakeoverStatusTest {
+    private static final WorkerInfo SELF = new WorkerInfo(new HostPort("127.0.0.1", 13), 1);
+    private static final WorkerInfo OTHER = new WorkerInfo(new HostPort("127.0.0.1", 14), 2);
+    private static final long NOW_MS = 1_000_000;
+    private static final FlowStatus CURRENT_FLOW =
+            new FlowStatus("north", 3, 3, 0, 0, 0, 0, 0, 500, false, Long.MAX_VALUE, new CatchUpStatus(0, 60_000, 0));
+
+    private final Membership membership = new StaticMembership("harbor", SELF);
+    private @Nullable Long storedTimeMs = NOW_MS - 40_000;
+    private final ProgressTracker tracker = new ProgressTracker("harbor", membership, key -> storedTimeMs);
+
+    @Test
+    void workerThatReportsNoFlowYetHasTheStoredLag() throws IOException {
+        assignShards(SELF, SELF);
+
+        assertThat(getStatus(List.of()).flows().get(0).lagMs()).isEqualTo(40_000);
+    }
+
+    @Test
+    void shardThatNoWorkerReportsHasItsStoredLagAndAge() throws IOException {
+        assignShards(SELF, OTHER);
+        tracker.adjustSample(createSample(List.of(CURRENT_FLOW)), NOW_MS - 10_000);
+
+        SiteStatus status = getStatus(List.of(CURRENT_FLOW));
+        assertThat(status.flows().get(0).lagMs()).isEqualTo(40_000);
+        assertThat(status.flows().get(0).backlogRecords()).isNull();
+        assertThat(status.checkpoints().get(0).ageMs()).isEqualTo(40_000);
+    }
+
+    @Test
+    void flowOfAnEarlierAssignmentDoesNotEndTheStoredLag() throws IOException {
+        assignShards(SELF, SELF);
+        List<FlowStatus> flows = List.of(CURRENT_FLOW.withChangedCatchUp());
+        tracker.adjustSample(createSample(flows), NOW_MS - 600);
+
+        assertThat(getStatus(flows).flows().get(0).lagMs()).isEqualTo(40_000);
+    }
+
+    @Test
+    void lagIsUnknownUntilTheStoredTimesAreLoaded() throws IOException {
+        storedTimeMs = null;
+        assignShards(SELF, SELF);
+
+        assertThat(getStatus(List.of(CURRENT_FLOW.withChangedCatchUp()))
+                        .flows()
+                        .get(0)
+                        .lagMs())
+                .isEqualTo(SiteStatus.Flow.UNKNOWN_LAG_MS);
+    }
+
+    @Test
+    void ageContinuesAfterAPromptTakeover() throws IOException {
+        storedTimeMs = NOW_MS - 4_500;
+        assignShards(SELF, SELF);
+
+        assertThat(getStatus(List.of(CURRENT_FLOW)).checkpoints().get(0).ageMs())
+                .isEqualTo(4_500);
+    }
+
+    private void assignShards(WorkerInfo first, WorkerInfo second) {
+        List<WorkerInfo> owners = List.of(first, second);
+        membership
+                .getAssignments()
+                .set(Map.of(
+                        "harbor",
+                        new SiteAssignment(
+                                "harbor", 1, List.of(SELF, OTHER), first, owners, Map.of("north", owners), owners)));
+    }
+
+    private SiteStatus getStatus(List<FlowStatus> flows) throws IOException {
+        WorkerSample sample =
+                Json.decode(Json.encode(tracker.adjustSample(createSample(flows), NOW_MS)), WorkerSample.class);
+        return SiteAggregator.aggregate(
+                "harbor",
+                List.of("north"),
+                List.of(),
+                List.of(new SiteStatus.Worker("a:1", true, true)),
+                List.of(new WorkerReport(sample, sample, Map.of(), List.of(), Map.of())));
+    }
+
+    private static WorkerSample createSample(List<FlowStatus> flows) {
+        return new WorkerSample(
+                0, flows, List.of(new CheckpointStatus("north", 1, 0, 0, 0, 300, true)), List.of(), List.of());
+    }
+}
