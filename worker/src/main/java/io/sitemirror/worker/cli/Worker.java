@@ -113,7 +113,6 @@ final class Worker {
         OffsetSyncs offsetSyncs = register(OffsetSyncs.start(config, clients, internalTopics, catalog, problems));
         offsetSyncs.followAssignments(site, membership);
         StripedTransport dataTransport = new StripedTransport(transport);
-        SourceService source = register(SourceService.start(site, config, clients, dataTransport, catalog, problems));
         Sink sink = register(Sink.start(
                 site,
                 config,
@@ -136,6 +135,9 @@ final class Worker {
                 internalTopics,
                 offsetSyncs::createTranslator));
         sink.deferCopyingWhile(checkpoints::isImportPending);
+        sink.throttleBacklogWhile(checkpoints::arePositionsBehind);
+        SourceService source = register(SourceService.start(
+                site, config, clients, dataTransport, catalog, problems, checkpoints::arePositionsBehind));
 
         startOperations(
                 localSite,

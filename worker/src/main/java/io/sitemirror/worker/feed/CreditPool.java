@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Divides a target's credit among its connections: max-min fair by demand, and the remainder equally.
@@ -22,6 +23,7 @@ final class CreditPool {
 
     private final List<Window> windows = new ArrayList<>();
     private final Scheduler scheduler;
+    private BooleanSupplier positionsBehind = () -> false;
     private Cancellable timer = () -> {};
 
     /** The credit that listeners hold, including that of earlier connections. */
@@ -43,6 +45,10 @@ final class CreditPool {
         windows.add(window);
         resizeWindows();
         return window;
+    }
+
+    void throttleBacklogWhile(BooleanSupplier condition) {
+        positionsBehind = condition;
     }
 
     void addHeldBytes(long delta) {
@@ -81,6 +87,10 @@ final class CreditPool {
         long getSize() {
             long heldByOthers = heldBytes - (receivedBytes - releasedBytes);
             return Math.max(MIN_WINDOW_BYTES, Math.min(shareBytes, FeedProtocol.MAX_WINDOW_BYTES - heldByOthers));
+        }
+
+        boolean isBacklogThrottled() {
+            return positionsBehind.getAsBoolean();
         }
 
         void consumeCredit(int credit) throws ProtocolException {

@@ -159,6 +159,7 @@ final class FeedSession implements PayloadReader.Handler {
         request.setVersion(FeedProtocol.VERSION)
                 .setClockMicros(getClockMicros())
                 .setWindowBytes(window.getSize())
+                .setPositionsBehind(window.isBacklogThrottled())
                 .setReleasedBytes(window.reportReleasedBytes());
         connection.send(request.build());
         request.clear();

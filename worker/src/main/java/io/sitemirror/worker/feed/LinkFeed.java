@@ -12,6 +12,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Uuid;
 
 /** Routes each subscription to the origin worker that serves its shard, and moves it when that worker changes. */
@@ -47,6 +48,11 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         LinkFeed feed = new LinkFeed(site, scheduler, transport, problems);
         feed.assignmentSubscription = assignments.subscribe(scheduler, feed.router::setAssignments);
         return feed;
+    }
+
+    /** Asks the origins to slow down their backlogs while {@code positionsBehind} holds. */
+    public void throttleBacklogWhile(BooleanSupplier positionsBehind) {
+        creditPool.throttleBacklogWhile(positionsBehind);
     }
 
     @Override

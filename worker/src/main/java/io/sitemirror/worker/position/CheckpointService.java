@@ -121,6 +121,12 @@ public final class CheckpointService implements AutoCloseable {
         return current == null || current.isImportPending();
     }
 
+    /** Returns whether backlogs must yield so that imports or shard loads catch up. Thread-safe. */
+    public boolean arePositionsBehind() {
+        PositionMirror current = mirror;
+        return current != null && current.arePositionsBehind();
+    }
+
     @Override
     public void close() {
         eventLoop.execute(() -> {

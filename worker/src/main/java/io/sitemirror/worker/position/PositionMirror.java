@@ -9,6 +9,7 @@ import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.exchange.ExportSession;
+import io.sitemirror.worker.position.exchange.ImportDelayMonitor;
 import io.sitemirror.worker.position.exchange.SiteImporter;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.session.ShardContext;
@@ -48,6 +49,7 @@ final class PositionMirror {
 
     private static final class Source {
         final SiteImporter importer;
+        final ImportDelayMonitor delayMonitor = new ImportDelayMonitor();
         long translatedCount;
         long translatedNanos;
         boolean initialImportComplete;
@@ -81,6 +83,7 @@ final class PositionMirror {
     private boolean catalogLoaded;
     private boolean shardsEnabled;
     private volatile List<CheckpointStatus> status = List.of();
+    private volatile boolean positionsBehind;
 
     PositionMirror(
             String site,
@@ -155,6 +158,11 @@ final class PositionMirror {
         return supervisor.isImportPending();
     }
 
+    /** Thread-safe. */
+    boolean arePositionsBehind() {
+        return positionsBehind;
+    }
+
     List<PositionShard> getRunningShards() {
         return supervisor.getShards().stream().filter(PositionShard::isRunning).toList();
     }
@@ -218,6 +226,23 @@ final class PositionMirror {
         status = sources.entrySet().stream()
                 .map(entry -> updateStatus(entry.getKey(), entry.getValue(), assignedShards))
                 .toList();
+        positionsBehind = checkImportDelays(assignedShards);
+    }
+
+    private boolean checkImportDelays(List<PositionShard> shards) {
+        boolean behind = false;
+        for (Map.Entry<String, Source> entry : sources.entrySet()) {
+            Map<Integer, Long> translatedNanos = new HashMap<>();
+            for (PositionShard shard : shards) {
+                Long shardNanos = shard.getTranslatedNanos(entry.getKey());
+                translatedNanos.put(
+                        shard.getId().index(), shardNanos == null ? ImportDelayMonitor.NOT_IMPORTED : shardNanos);
+            }
+            Source source = entry.getValue();
+            behind |= source.delayMonitor.checkShards(
+                    translatedNanos, source.importer.getContactNanos(), scheduler.getNanoTime());
+        }
+        return behind;
     }
 
     /** Returns the one site whose checkpoints do not reach {@code shard} although all others' do, or null. */

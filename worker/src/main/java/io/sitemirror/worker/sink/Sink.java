@@ -81,6 +81,11 @@ public final class Sink implements AutoCloseable {
         eventLoop.execute(() -> requireNonNull(task).deferCopyingWhile(isImportPending));
     }
 
+    /** See {@link LinkFeed#throttleBacklogWhile}. */
+    public void throttleBacklogWhile(BooleanSupplier positionsBehind) {
+        eventLoop.execute(() -> requireNonNull(feed).throttleBacklogWhile(positionsBehind));
+    }
+
     /** Stops at once. The next owner's fence resolves the batches that are in flight. */
     @Override
     public void close() {

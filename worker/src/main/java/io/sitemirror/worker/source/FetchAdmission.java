@@ -12,7 +12,7 @@ import java.util.Set;
  *
  * <p>New and lagging streams wait for one fetch at a time, by priority, while the buffered and reserved bytes are below
  * the target. A stream at the end of its log keeps fetching without admission. If a burst on such streams reaches the
- * limit, all of them have to wait again.
+ * limit, all of them have to wait again. The {@link BacklogThrottle} delays only new and lagging streams.
  */
 final class FetchAdmission {
     static final long MAX_BUFFERED_BYTES = 16 << 20;
@@ -31,6 +31,9 @@ final class FetchAdmission {
 
     private final FairQueue<OutboundStream> waitingStreams = new FairQueue<>();
     private final Set<OutboundStream> fetchingStreams = new LinkedHashSet<>();
+    private final Set<OutboundStream> waitingLiveStreams = new LinkedHashSet<>();
+    private final Set<OutboundStream> backlogFetches = new LinkedHashSet<>();
+    private final BacklogThrottle throttle;
     private final Scheduler scheduler;
     private Set<OutboundStream> newReservations = new LinkedHashSet<>();
     private Set<OutboundStream> oldReservations = new LinkedHashSet<>();
@@ -42,17 +45,28 @@ final class FetchAdmission {
 
     FetchAdmission(Scheduler scheduler) {
         this.scheduler = scheduler;
+        throttle = new BacklogThrottle(scheduler.getNanoTime());
+    }
+
+    void updateThrottle(boolean positionsBehind, long backlogBytes) {
+        throttle.updateLimit(positionsBehind, backlogBytes, scheduler.getNanoTime());
+        scheduleAdmission();
     }
 
     /** Queues a paused stream; it is resumed when admitted. */
     void requestFetch(OutboundStream stream) {
         waitingStreams.add(stream.admissionEntry, stream.getPriority(), stream.getBacklogBytes());
+        if (!stream.isLagging()) {
+            waitingLiveStreams.add(stream);
+        }
         scheduleAdmission();
     }
 
     /** Removes a stream that was paused or closed. */
     void removeStream(OutboundStream stream) {
         waitingStreams.remove(stream.admissionEntry);
+        waitingLiveStreams.remove(stream);
+        backlogFetches.remove(stream);
         fetchingStreams.remove(stream);
         endReservation(stream);
         scheduleAdmission();
@@ -60,6 +74,9 @@ final class FetchAdmission {
 
     /** Accounts for a chunk of {@code size} bytes that {@code stream} has buffered. */
     void onFetched(OutboundStream stream, long size) {
+        if (backlogFetches.remove(stream)) {
+            throttle.chargeFetch(size);
+        }
         if (endReservation(stream)) {
             averageFetchBytes += (size - averageFetchBytes) / SMOOTHING_SAMPLE_COUNT;
             scheduleAdmission();
@@ -81,10 +98,23 @@ final class FetchAdmission {
     }
 
     private boolean canAdmit() {
-        long reservationCount = (long) newReservations.size() + oldReservations.size();
         return !waitingStreams.isEmpty()
-                && bufferedBytes + reservationCount * Math.max(averageFetchBytes, MIN_RESERVATION_BYTES)
-                        < Math.max(recentlySentBytes, MIN_TARGET_BYTES);
+                && bufferedBytes + getReservedBytes() < Math.max(recentlySentBytes, MIN_TARGET_BYTES)
+                && (!waitingLiveStreams.isEmpty() || throttle.requestFetch(getReservedBytes()));
+    }
+
+    private long getReservedBytes() {
+        return ((long) newReservations.size() + oldReservations.size())
+                * Math.max(averageFetchBytes, MIN_RESERVATION_BYTES);
+    }
+
+    private OutboundStream takeNextStream() {
+        if (throttle.requestFetch(getReservedBytes())) {
+            return waitingStreams.takeNext();
+        }
+        OutboundStream stream = waitingLiveStreams.iterator().next();
+        waitingStreams.remove(stream.admissionEntry);
+        return stream;
     }
 
     /** Admits in a later task, so that priorities apply among all streams that the current one queues. */
@@ -98,7 +128,11 @@ final class FetchAdmission {
     private void admitStreams() {
         admissionScheduled = false;
         while (canAdmit()) {
-            OutboundStream stream = waitingStreams.takeNext();
+            OutboundStream stream = takeNextStream();
+            waitingLiveStreams.remove(stream);
+            if (stream.isLagging()) {
+                backlogFetches.add(stream);
+            }
             long backlogBytes = stream.getBacklogBytes();
             waitingStreams.chargeTurn(
                     backlogBytes == 0 ? averageFetchBytes : Math.min(backlogBytes, LogChunk.FULL_SIZE));

@@ -77,6 +77,10 @@ final class FrameSender {
         return windowBytes - (sentCredit - releasedCredit);
     }
 
+    long getBacklogBytes() {
+        return backlog.getUnwrittenBytes();
+    }
+
     long getWindowBytes() {
         return windowBytes;
     }

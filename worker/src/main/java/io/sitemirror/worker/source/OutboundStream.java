@@ -129,6 +129,10 @@ final class OutboundStream implements ValidatingCursor.Listener {
         return priority;
     }
 
+    boolean isLagging() {
+        return lagging;
+    }
+
     /** Returns the estimated unsent bytes if the last fetch did not reach the end of the log, otherwise 0. */
     long getBacklogBytes() {
         return lagging ? backlog.getBytes() : 0;

@@ -7,12 +7,14 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * The dependencies of a {@link SourceServer}.
  *
  * @param compressionExecutor compresses backlogs, so that they use several cores and do not delay live records
  * @param reader confined to {@code scheduler}
+ * @param positionsBehind whether backlogs must yield to this worker's positions
  */
 public record SourceContext(
         String site,
@@ -21,4 +23,5 @@ public record SourceContext(
         LogReader reader,
         ObservableValue<MirrorConfig> config,
         ObservableValue<TopicCatalog> catalog,
-        ProblemRegistry problems) {}
+        ProblemRegistry problems,
+        BooleanSupplier positionsBehind) {}

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Runs a {@link SourceServer} on its own thread and broker connections. */
 public final class SourceService implements AutoCloseable {
@@ -49,7 +50,8 @@ public final class SourceService implements AutoCloseable {
             KafkaClients clients,
             Transport transport,
             ObservableValue<TopicCatalog> catalog,
-            ProblemRegistry problems) {
+            ProblemRegistry problems,
+            BooleanSupplier positionsBehind) {
         KafkaEventLoop eventLoop = clients.startEventLoop("source");
         int threadCount =
                 Math.min(MAX_COMPRESSION_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
@@ -69,7 +71,8 @@ public final class SourceService implements AutoCloseable {
                 new BrokerLogReader(eventLoop, FETCH_INTERVAL),
                 config,
                 catalog,
-                problems);
+                problems,
+                positionsBehind);
         SourceServer server = SourceServer.start(context, transport);
         eventLoop.execute(() -> eventLoop.getBrokerClient().getOutageDetector().setListener(server::closeSessions));
         return new SourceService(eventLoop, compressionExecutor, server, catalog);

@@ -32,6 +32,7 @@ final class SourceSession {
     private final FrameSender sender;
     private final Cancellable heartbeatTimer;
     private long lastStreamId;
+    private boolean targetPositionsBehind;
 
     /** The target's clock minus the local one. Network delay makes it too low, which can only overstate lag. */
     private long clockOffsetNanos;
@@ -42,13 +43,18 @@ final class SourceSession {
         admission = new FetchAdmission(context.scheduler());
         deferral = new LiveStreamDeferral(context.scheduler());
         sender = new FrameSender(context, connection, this::createHeartbeat);
-        heartbeatTimer = context.scheduler().scheduleRepeatedly(HEARTBEAT_INTERVAL, sender::requestHeartbeat);
+        heartbeatTimer = context.scheduler().scheduleRepeatedly(HEARTBEAT_INTERVAL, () -> {
+            updateThrottle();
+            sender.requestHeartbeat();
+        });
     }
 
     void handleRequest(FeedRequest request) throws ProtocolException {
         clockOffsetNanos = TimeUnit.MICROSECONDS.toNanos(request.getClockMicros())
                 - context.scheduler().getNanoTime();
         sender.updateWindow(request.getWindowBytes(), request.getReleasedBytes());
+        targetPositionsBehind = request.getPositionsBehind();
+        updateThrottle();
         for (long streamId : request.getCancelledStreamIdsList()) {
             OutboundStream stream = streams.remove(streamId);
             if (stream != null) {
@@ -91,6 +97,11 @@ final class SourceSession {
         heartbeatTimer.cancel();
         streams.values().forEach(OutboundStream::close);
         sender.close();
+    }
+
+    private void updateThrottle() {
+        admission.updateThrottle(
+                targetPositionsBehind || context.positionsBehind().getAsBoolean(), sender.getBacklogBytes());
     }
 
     private void refreshStream(OutboundStream stream, Map<String, Integer> priorityCache) {

@@ -61,6 +61,7 @@ public final class DataLaneFixture implements AutoCloseable {
     private final Random random;
     private final UnaryOperator<LogReader> readerDecorator;
     public final LinkFeed feed;
+    boolean originPositionsBehind;
 
     public DataLaneFixture(Random random, UnaryOperator<LogReader> readerDecorator) {
         this.random = random;
@@ -154,7 +155,8 @@ public final class DataLaneFixture implements AutoCloseable {
                         reader,
                         config,
                         catalog,
-                        problems),
+                        problems,
+                        () -> originPositionsBehind),
                 network.addWorker("north", workers[index].address(), process));
     }
 

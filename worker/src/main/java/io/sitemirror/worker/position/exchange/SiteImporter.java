@@ -45,6 +45,7 @@ public final class SiteImporter {
     private List<? extends ExchangeShard> shards = List.of();
     private Map<Integer, ExchangeShard> targets = Map.of();
     private int targetShardCount = 1;
+    private long contactNanos = Long.MIN_VALUE;
 
     public SiteImporter(Transport transport, Scheduler scheduler, String localSite, String sourceSite) {
         this.transport = transport;
@@ -101,6 +102,11 @@ public final class SiteImporter {
         return owners.isEmpty() ? null : receivedNanos;
     }
 
+    /** Returns when a worker of the source last accepted a connection or answered a poll. */
+    public long getContactNanos() {
+        return contactNanos;
+    }
+
     public void close() {
         setEndpoints(List.of(), List.of());
     }
@@ -139,12 +145,14 @@ public final class SiteImporter {
 
         @Override
         public void onOpen() {
+            contactNanos = scheduler.getNanoTime();
             sendSubscription();
             sendPoll();
         }
 
         @Override
         public void onMessage(ByteBuf message) throws IOException {
+            contactNanos = scheduler.getNanoTime();
             CheckpointUpdate update =
                     CheckpointUpdate.parseFrom(MessageCompression.decompress(ByteBufUtil.getBytes(message)));
             for (CheckpointDecoder.Row row : decoder.decodeUpdate(update)) {

@@ -1,0 +1,43 @@
+package io.sitemirror.worker.position.exchange;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Detects that the imports from one site are behind for a reason that less backlog traffic can remove. */
+public final class ImportDelayMonitor {
+    /** The translated time of a shard that is loading or awaits its first import. */
+    public static final long NOT_IMPORTED = Long.MIN_VALUE;
+
+    /** Above the age of an undisturbed site, and leaves most of the promised 10 s for catching up. */
+    private static final long MAX_AGE_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** A shard that makes no progress for this long, although the backlog yields, waits for something else. */
+    private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+
+    private record Progress(long translatedNanos, long advancedNanos) {}
+
+    private final Map<Integer, Progress> progressByShard = new HashMap<>();
+
+    /**
+     * Returns whether a shard is behind.
+     *
+     * @param translatedNanosByShard for each assigned shard, the time before which all of the site's commits are translated
+     * @param contactNanos when the site last accepted a connection or answered a poll, which it does every second
+     */
+    public boolean checkShards(Map<Integer, Long> translatedNanosByShard, long contactNanos, long nowNanos) {
+        long thresholdNanos = nowNanos - MAX_AGE_NANOS;
+        if (contactNanos < thresholdNanos) {
+            progressByShard.clear();
+            return false;
+        }
+        progressByShard.keySet().retainAll(translatedNanosByShard.keySet());
+        translatedNanosByShard.forEach((shard, translatedNanos) -> progressByShard.merge(
+                shard,
+                new Progress(translatedNanos, nowNanos),
+                (previous, current) -> current.translatedNanos() > previous.translatedNanos() ? current : previous));
+        return progressByShard.values().stream()
+                .anyMatch(progress -> progress.translatedNanos() < thresholdNanos
+                        && nowNanos - progress.advancedNanos() < STALL_TIMEOUT_NANOS);
+    }
+}

@@ -1,0 +1,50 @@
+package io.sitemirror.worker.position;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.position.exchange.ImportDelayMonitor;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** When a worker asks backlogs to yield. */
+class ImportDelayTest extends PositionScenario {
+    @Test
+    void positionsAreBehindFromALinksReturnUntilTheFirstImport() {
+        assertThat(isEverBehind(harbor)).isFalse();
+        mesh.isolateSite(harbor);
+        mesh.advanceSeconds(5);
+        commitAndWait(north, 200);
+        assertThat(isEverBehind(east)).as("with a dark peer").isFalse();
+
+        mesh.restoreAll();
+        assertThat(isEverBehind(harbor)).isTrue();
+        assertPositions(200, 200, 200);
+        assertThat(isEverBehind(harbor)).isFalse();
+    }
+
+    @Test
+    void stalledShardStopsCountingAndHidesNoOther() {
+        ImportDelayMonitor monitor = new ImportDelayMonitor();
+        assertThat(checkBesideStalledShard(monitor, 0, 0)).isTrue();
+        assertThat(checkBesideStalledShard(monitor, 14, 14)).isTrue();
+        assertThat(checkBesideStalledShard(monitor, 16, 16)).isFalse();
+        assertThat(checkBesideStalledShard(monitor, 16, 20)).isTrue();
+    }
+
+    private static boolean checkBesideStalledShard(ImportDelayMonitor monitor, int translatedSeconds, int nowSeconds) {
+        long nowNanos = SECONDS.toNanos(nowSeconds);
+        return monitor.checkShards(
+                Map.of(0, ImportDelayMonitor.NOT_IMPORTED, 1, SECONDS.toNanos(translatedSeconds)), nowNanos, nowNanos);
+    }
+
+    private boolean isEverBehind(SimulatedSite site) {
+        boolean behind = false;
+        for (int step = 0; step < 500; step++) {
+            mesh.simulation.advanceTime(Duration.ofMillis(20));
+            behind |= site.workers.stream().anyMatch(worker -> worker.mirror.arePositionsBehind());
+        }
+        return behind;
+    }
+}
