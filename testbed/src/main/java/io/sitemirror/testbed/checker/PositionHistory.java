@@ -244,8 +244,12 @@ final class PositionHistory {
         }
         int startMs = getAgeStartMs(commit, site, recordCount, connectedSinceMs);
         recordAge(commit, site, recordCount, deductFailovers(site, startMs, nowMs), nowMs);
+        recordWindowAge(site, nowMs - startMs);
+    }
+
+    private void recordWindowAge(int site, int ageMs) {
         for (MeasurementWindow window : run.windows) {
-            window.recordPositionAge(group, partition, site, nowMs - startMs);
+            window.recordPositionAge(group, partition, site, ageMs);
         }
     }
 
@@ -267,9 +271,11 @@ final class PositionHistory {
         if (commit == null) {
             return;
         }
-        int ageMs = deductFailovers(site, Math.max(commit.acknowledgedMs, connectedSinceMs), nowMs);
+        int startMs = Math.max(commit.acknowledgedMs, connectedSinceMs);
+        int ageMs = deductFailovers(site, startMs, nowMs);
+        recordWindowAge(site, nowMs - startMs);
+        run.maxCheckpointAgeMs.accumulate(ageMs);
         if (ageMs > MAX_CHECKPOINT_AGE_MS && getAgeMs(site, connectedSinceMs, nowMs) <= MAX_CHECKPOINT_AGE_MS) {
-            run.maxCheckpointAgeMs.accumulate(ageMs);
             run.violations.add(
                     ViolationKind.CHECKPOINT_TOO_OLD,
                     1,
