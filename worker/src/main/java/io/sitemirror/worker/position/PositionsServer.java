@@ -8,6 +8,7 @@ import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.query.GroupSelector;
+import io.sitemirror.worker.position.query.QueryCircuitBreaker;
 import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.state.GroupState;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Serves {@link Service#POSITIONS}. Other sites get only the activity and subscriptions of exported groups. */
@@ -33,6 +35,7 @@ final class PositionsServer implements Requests.Handler {
     private static final String TOO_LARGE =
             "The report exceeds the message size limit; use a pattern that matches fewer groups.";
 
+    private final QueryCircuitBreaker<HostPort> circuitBreaker = new QueryCircuitBreaker<>();
     private final String site;
     private final PositionMirror mirror;
     private final ShardContext context;
@@ -116,6 +119,10 @@ final class PositionsServer implements Requests.Handler {
     }
 
     private CompletableFuture<PositionsResponse> forwardRequest(PositionsRequest request) {
+        circuitBreaker.retainAddresses(config.get().sites().keySet().stream()
+                .flatMap(name -> mirror.getOwners(name).stream())
+                .map(WorkerInfo::address)
+                .collect(Collectors.toSet()));
         return mergeResponses((request.hasGroup() ? Stream.of(site) : config.get().sites().keySet().stream())
                 .map(name -> querySite(name, request)));
     }
@@ -146,7 +153,10 @@ final class PositionsServer implements Requests.Handler {
 
     /** Returns an empty response for a worker that does not answer, which leaves its site incomplete. */
     private CompletableFuture<PositionsResponse> queryWorker(String name, HostPort address, byte[] request) {
-        return Requests.send(transport, name, address, Service.POSITIONS, request, FORWARD_TIMEOUT)
+        return circuitBreaker
+                .sendQuery(
+                        address,
+                        () -> Requests.send(transport, name, address, Service.POSITIONS, request, FORWARD_TIMEOUT))
                 .thenApply(bytes -> {
                     try {
                         return PositionsResponse.parseFrom(MessageCompression.decompress(bytes));

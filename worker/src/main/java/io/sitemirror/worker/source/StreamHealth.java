@@ -54,8 +54,8 @@ final class StreamHealth {
                 "Reading the partition failed: " + error.getMessage(),
                 error instanceof AuthorizationException
                         ? "Grant the worker's principal Read and Describe on the topic."
-                        : "Check the partition on its leader. The read is retried; delete the records up to an"
-                                + " unreadable batch to skip it.");
+                        : "Check the partition on its leader. The read is retried. Only if the error names a corrupt"
+                                + " batch, DeleteRecords can skip it; that also destroys all earlier records at this site.");
     }
 
     void onChunk(LogChunk chunk, Scheduler clock) {

@@ -330,7 +330,8 @@ class FailoverScenarioTest {
         mesh.advanceSeconds(15);
 
         assertThat(assessGroup(null).state()).isEqualTo(State.REWOUND);
-        assertThat(assessGroup(null).repeatedRecordCount()).isEqualTo(190);
+        assertThat(assessGroup(null).rewoundRecordCount()).isEqualTo(190);
+        assertThat(assessGroup(null).repeatedRecordCount()).isNull();
     }
 
     @Test

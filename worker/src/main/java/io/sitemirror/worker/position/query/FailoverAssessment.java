@@ -92,9 +92,8 @@ public record FailoverAssessment(
                 countPositions(local, TranslationState.CLAMPED),
                 missingRecordCount,
                 countSkippedRecords(state, local, remotes),
-                missingRecordCount != null && hasKnownRepeats(state, local, remotes)
-                        ? missingRecordCount + local.getRewoundRecordCount()
-                        : null,
+                hasKnownRepeats(state, local, remotes) ? missingRecordCount : null,
+                local.getRewoundRecordCount(),
                 List.copyOf(local.getMissingTopicsList()),
                 mergeTopics(remotes, GroupSummary::getMissedTopicsList),
                 mergeTopics(remotes, GroupSummary::getUnverifiedTopicsList),
@@ -264,10 +263,10 @@ public record FailoverAssessment(
 
     private boolean hasKnownRepeats(FailoverReport.State state, GroupSummary local, List<GroupSummary> remotes) {
         return (state == FailoverReport.State.READY
-                        || state == FailoverReport.State.REWOUND
                         || state == FailoverReport.State.COPY_BEHIND
                         || state == FailoverReport.State.WOULD_SKIP)
                 && local.getWithheldPositionCount() == 0
+                && local.getRewoundRecordCount() == 0
                 && !local.getInexact()
                 && !hasInexactSeeds(local, remotes)
                 && !hasPositions(local, TranslationState.DIVERGED, TranslationState.REJECTED)

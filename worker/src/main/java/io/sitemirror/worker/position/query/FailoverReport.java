@@ -67,6 +67,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
      * @param missingRecordCount origin offsets between the copies' ends and the checkpoints, or null if unknown
      * @param skippedRecordCount origin offsets that a move now would skip, or null if unknown
      * @param repeatedRecordCount origin offsets that a move now would repeat, or null if unknown
+     * @param rewoundRecordCount a lower bound of the origin offsets that a rewind repeats
      * @param missingTopics topics with checkpoints for partitions that the target does not have
      * @param missedTopics topics that the group reads at a source, and that its subscription would not match here
      * @param unverifiedTopics topics that have another name here, where brokers do not know the group's pattern
@@ -83,6 +84,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
             @Nullable Long missingRecordCount,
             @Nullable Long skippedRecordCount,
             @Nullable Long repeatedRecordCount,
+            long rewoundRecordCount,
             List<String> missingTopics,
             List<String> missedTopics,
             List<String> unverifiedTopics,

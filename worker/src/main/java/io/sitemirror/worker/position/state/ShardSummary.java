@@ -90,7 +90,7 @@ public final class ShardSummary {
                             + position.partition + ": " + error,
                     (error instanceof AuthorizationException
                                     ? "Grant Read on the group and the topic"
-                                    : "Delete the group where it committed")
+                                    : "Correct the cause of this error")
                             + ", or list the group in groups.exclude. The commit is retried.");
         }
         changeState(position, TranslationState.REJECTED, source);

@@ -36,8 +36,7 @@ public final class PartitionProblems {
 
     private static final Duration FOREIGN_REPORT_INTERVAL = Duration.ofMinutes(1);
     private static final Duration INCIDENT_RETENTION = Duration.ofHours(1);
-    private static final String DUPLICATES_FIX =
-            "Deduplicate by the " + OriginHeader.KEY + " header, or delete the copy so that it is rebuilt.";
+    private static final String DUPLICATES_FIX = "Deduplicate by the " + OriginHeader.KEY + " header.";
 
     /** Offsets of a copy that were deleted before they were in the offset syncs, as found at {@code foundNanos}. */
     public record DeletedTail(long startOffset, long endOffset, long foundNanos) {}
@@ -130,7 +129,7 @@ public final class PartitionProblems {
                 ORIGIN_UNVERIFIED,
                 "Retention or compaction has removed the records that could show whether origin offsets %d to %d were copied."
                         .formatted(firstOffset, endOffset - 1),
-                "If the origin was restored from a snapshot, delete the copy so that it is rebuilt. Otherwise no record is missing.");
+                "If the origin was restored from a snapshot, save the records that only the copy holds, and then delete it so that it is rebuilt. Otherwise no record is missing.");
     }
 
     public void reportOriginRecreated(OriginPosition previous, OriginPosition start) {
@@ -138,7 +137,7 @@ public final class PartitionProblems {
                 ORIGIN_RECREATED,
                 "The origin topic's ID changed from %s, copied up to offset %d, to %s. The new topic's records follow in the same copy."
                         .formatted(previous.topicId(), previous.offset(), start.topicId()),
-                "Delete the copy if its consumers must not read the previous topic's records.");
+                "None is needed. Only copies hold the previous topic's records, so deleting this one destroys them.");
     }
 
     public void reportCopyTruncated(long firstOffset, long endOffset) {
@@ -202,7 +201,7 @@ public final class PartitionProblems {
         } else if (cause instanceof AuthorizationException) {
             return "In this site's cluster, grant the worker Read and Write on the topic, and Write on transactional IDs with the prefix __sitemirror.";
         } else if (cause instanceof OffsetOutOfRangeException) {
-            return "Delete the copy, so that it is rebuilt.";
+            return "Save the records that the origin no longer has, and then delete the copy so that it is rebuilt.";
         } else if (cause instanceof KafkaStorageException) {
             return "Free or replace the disk of the partition's leader.";
         } else if (cause instanceof ConcurrentTransactionsException) {
