@@ -29,6 +29,13 @@ public interface PartitionRecorder {
         return true;
     }
 
+    /**
+     * Returns the position after the last mapped record whose origin leader epoch is at most {@code maxLeaderEpoch}, or
+     * null if there is none from {@code minCopyOffset} on. The copy need not hold that record any more.
+     */
+    @Nullable
+    OriginPosition findCopiedEpochEnd(int maxLeaderEpoch, long minCopyOffset);
+
     /** Returns the copy offset at which the stored syncs ended when this recorder was opened. */
     long getStoredEndOffset();
 

@@ -32,4 +32,15 @@ record CopySettings(RemoteTopic topic, boolean paused, StartPosition start, long
     boolean isEnabled(int partition) {
         return topic.exported() && !paused && partition < topic.origin().partitionCount();
     }
+
+    /** A partition that is added to a mirrored topic has no history to skip. */
+    StartPosition getStart(int partition) {
+        return partition < topic.getInitialPartitionCount() ? start : StartPosition.EARLIEST;
+    }
+
+    /** Returns whether records are lost if the first subscription of {@code partition} starts above offset 0. */
+    boolean expectsAllOffsets(int partition) {
+        return partition >= topic.getInitialPartitionCount()
+                || (topic.history().newTopic() && start.equals(StartPosition.EARLIEST));
+    }
 }

@@ -361,7 +361,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                         context.scheduler(),
                         context.reader(),
                         partition,
-                        getOpenCopy().recorder()::mayContainRecord,
+                        getOpenCopy().recorder(),
                         context.feed(),
                         queue.getOrigin(),
                         problems::setError),
@@ -370,8 +370,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                         getAdoptedEndOffset(),
                         copyEndOffset,
                         settings.topic().origin().isCompacted(),
-                        getOpenCopy().fencedLastRecord(),
-                        getOpenCopy().recorder()),
+                        getOpenCopy().fencedLastRecord()),
                 () -> state = State.IDLE);
         operation = resolver;
         resolver.start(divergence);
@@ -403,7 +402,11 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         } else {
             state = State.IDLE;
             if (isEnabled() && !appendScheduler.isCopyingDeferred()) {
-                queue.subscribe(context.feed(), settings.topic().origin().topicId(), settings.start());
+                queue.subscribe(
+                        context.feed(),
+                        settings.topic().origin().topicId(),
+                        settings.getStart(partition.partition()),
+                        settings.expectsAllOffsets(partition.partition()));
             }
         }
     }
@@ -418,9 +421,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             return;
         }
         state = State.BUSY;
-        RecordSelection records = queue.selectRecords(
-                Math.min(batchSizeLimit, settings.topic().maxMessageBytes()),
-                settings.topic().origin().isCompacted());
+        RecordSelection records =
+                queue.selectRecords(Math.min(batchSizeLimit, settings.topic().maxMessageBytes()));
         lastBatch = new BatchSummary(records.getRecordCount(), records.getSize(), records.hasKeylessRecord());
         log.appendRecords(records);
     }

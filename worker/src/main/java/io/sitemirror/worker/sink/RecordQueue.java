@@ -58,6 +58,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     /** Follows the entries. There is no subscription until it is resolved. */
     private @Nullable Divergence unresolvedDivergence;
 
+    private boolean allOffsetsExpected;
     private int headRecordIndex;
     private long size;
 
@@ -91,6 +92,9 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         originEnd.restartAt(start.offset());
         if (position != null && !position.topicId().equals(start.topicId())) {
             problems.reportOriginRecreated(position, start);
+        }
+        if (allOffsetsExpected && start.offset() > 0) {
+            problems.reportOffsetsDeleted(0, start.offset());
         }
         addEntry(new Discontinuity(start, false, null));
     }
@@ -181,11 +185,12 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     }
 
     /** Subscribes unless there is a subscription, or entries of the previous one remain. */
-    void subscribe(OriginFeed feed, Uuid topicId, StartPosition start) {
+    void subscribe(OriginFeed feed, Uuid topicId, StartPosition start, boolean expectsAllOffsets) {
         if (subscription != null || !entries.isEmpty()) {
             return;
         }
         subscribedTopicId = topicId;
+        allOffsetsExpected = expectsAllOffsets || position != null;
         receivedPosition = position;
         unresolvedDivergence = null;
         subscription = position != null && position.topicId().equals(topicId)
@@ -264,8 +269,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     }
 
     /** Selects the leading records, which stay queued until {@link #acknowledgeRecords}. */
-    RecordSelection selectRecords(int maxSize, boolean compacted) {
-        RecordSelection selection = new RecordSelection(maxSize, compacted);
+    RecordSelection selectRecords(int maxSize) {
+        RecordSelection selection = new RecordSelection(maxSize);
         int firstIndex = headRecordIndex;
         for (Entry entry : entries) {
             if (!(entry instanceof Records records && selection.addRecords(records.block(), firstIndex))) {

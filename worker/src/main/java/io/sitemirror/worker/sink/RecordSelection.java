@@ -29,7 +29,6 @@ final class RecordSelection implements PendingRecords {
     private final List<Range> ranges = new ArrayList<>(1);
 
     private final int maxSize;
-    private final boolean compacted;
     private Uuid topicId = Uuid.ZERO_UUID;
     private String codec = NO_CODEC;
     private int size = ProduceBatch.HEADER_SIZE;
@@ -39,8 +38,7 @@ final class RecordSelection implements PendingRecords {
     private long maxTimestamp = -1;
 
     /** Creates a selection of up to {@code maxSize} bytes before compression, or of one larger record. */
-    RecordSelection(int maxSize, boolean compacted) {
-        this.compacted = compacted;
+    RecordSelection(int maxSize) {
         this.maxSize = maxSize;
     }
 
@@ -53,18 +51,17 @@ final class RecordSelection implements PendingRecords {
             int recordSize = ProduceBatch.getMaxRecordSize(records.getDataSize(index), records.getHeaderCount(index))
                     + ORIGIN_HEADER_SIZE;
             hasNegativeTimestamp |= records.getTimestamp(index) < -1;
-            // Kafka's log cleaner fails if it has to rebuild a batch with a negative timestamp.
-            if (recordCount > 0 && (recordSize > maxSize - size || (compacted && hasNegativeTimestamp))) {
+            // Kafka's log cleaner fails if it has to rebuild a batch with a negative timestamp, and any
+            // topic can become compacted.
+            if (recordCount > 0
+                    && (recordSize > maxSize - size || hasNegativeTimestamp || !codec.equals(block.codec()))) {
                 break;
             }
+            codec = block.codec();
             recordCount++;
             hasKeylessRecord |= !records.hasKey(index);
             size += recordSize;
             maxTimestamp = Math.max(maxTimestamp, records.getTimestamp(index));
-        }
-        // Ending the batch at each change of codec would cost a round trip per batch of interleaved producers.
-        if (index > firstIndex && codec.equals(NO_CODEC)) {
-            codec = block.codec();
         }
         ranges.add(new Range(records, firstIndex, index));
         return index == records.size();

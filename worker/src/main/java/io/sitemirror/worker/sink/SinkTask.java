@@ -3,7 +3,6 @@ package io.sitemirror.worker.sink;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.worker.config.MirrorConfig;
-import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.config.TopicRule;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -14,6 +13,7 @@ import io.sitemirror.worker.sink.fence.SinkShardId;
 import io.sitemirror.worker.sink.status.CatchUpTracker;
 import io.sitemirror.worker.sink.status.FlowCounters;
 import io.sitemirror.worker.status.FlowStatus;
+import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -26,7 +26,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +45,7 @@ final class SinkTask {
     private final Map<SinkShardId, ShardWriter> shards = new LinkedHashMap<>();
     private final Map<String, FlowCounters> countersByOrigin = new TreeMap<>();
     private final Map<String, CatchUpTracker> catchUpTrackersByOrigin = new HashMap<>();
-    private final Map<String, Integer> initialPartitionCounts = new HashMap<>();
+    private final Map<Uuid, Integer> initialPartitionCounts = new HashMap<>();
     private final String site;
     private final SinkContext context;
     private final FenceContext fenceContext;
@@ -101,7 +103,12 @@ final class SinkTask {
         }
         reconciledAssignment = assignment;
         assignment.sinkOwners().keySet().forEach(this::getCounters);
-        initialPartitionCounts.keySet().retainAll(topics.remoteTopics().keySet());
+        initialPartitionCounts
+                .keySet()
+                .retainAll(topics.remoteTopics().values().stream()
+                        .map(RemoteTopic::topicId)
+                        .collect(Collectors.toSet()));
+
         Map<SinkShardId, Map<TopicPartition, CopySettings>> ownedPartitions = new LinkedHashMap<>();
         topics.remoteTopics().values().forEach(topic -> addOwnedPartitions(topic, assignment, ownedPartitions));
         for (SinkShardId shard : List.copyOf(shards.keySet())) {
@@ -137,22 +144,22 @@ final class SinkTask {
             return;
         }
         TopicRule rule = config.get().topics().getRule(origin.name());
-        CopySettings settings = CopySettings.create(topic, rule.paused(), rule.start());
-        // A partition that is added to a mirrored topic has no history to skip.
-        CopySettings addedPartitionSettings = CopySettings.create(topic, rule.paused(), StartPosition.EARLIEST);
-        int initialPartitionCount =
-                initialPartitionCounts.computeIfAbsent(topic.name(), unused -> topic.partitionCount());
+        CopySettings settings = CopySettings.create(addObservedHistory(topic), rule.paused(), rule.start());
         for (int index = 0; index < topic.partitionCount(); index++) {
             SinkShardId shard =
                     new SinkShardId(origin.site(), SiteAssignment.getShard(origin.name(), index, shardCount));
             if (shard.isOwnedBy(context.membership().getSelf(), assignment)) {
                 ownedPartitions
                         .computeIfAbsent(shard, unused -> new LinkedHashMap<>())
-                        .put(
-                                new TopicPartition(topic.name(), index),
-                                index < initialPartitionCount ? settings : addedPartitionSettings);
+                        .put(new TopicPartition(topic.name(), index), settings);
             }
         }
+    }
+
+    /** A leader of an earlier release stores no history, so the partitions that this worker saw being added count too. */
+    private RemoteTopic addObservedHistory(RemoteTopic topic) {
+        int initialCount = initialPartitionCounts.merge(topic.topicId(), topic.getInitialPartitionCount(), Math::min);
+        return topic.withHistory(new CopyHistory(topic.history().newTopic(), topic.partitionCount() - initialCount));
     }
 
     private FlowCounters getCounters(String origin) {

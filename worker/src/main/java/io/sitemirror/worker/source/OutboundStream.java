@@ -75,8 +75,6 @@ final class OutboundStream implements ValidatingCursor.Listener {
     /** No fetch of the cursor has reached the end of the log, or the last one has not. */
     private boolean lagging;
 
-    private boolean compacted;
-
     OutboundStream(
             SourceContext context,
             String targetSite,
@@ -153,7 +151,6 @@ final class OutboundStream implements ValidatingCursor.Listener {
 
     void applyCatalog(TopicCatalog catalog) {
         OriginTopic topic = catalog.exportedTopics().get(partition.topic());
-        compacted |= topic != null && topic.isCompacted();
         if (topic == null
                 || !topic.topicId().equals(partition.topicId())
                 || partition.partition() >= topic.partitionCount()) {
@@ -313,12 +310,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
 
     private void lookUpOffset(long timestampMs, Consumer<Long> onResult) {
         pendingOpen = context.reader()
-                .listOffset(
-                        partition.topicPartition(),
-                        timestampMs,
-                        IsolationLevel.READ_COMMITTED,
-                        onResult,
-                        this::onError);
+                .listOffsetByTopicId(partition, timestampMs, IsolationLevel.READ_COMMITTED, onResult, this::onError);
     }
 
     private void startAtOffset(long offset) {
@@ -334,7 +326,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
         LogPosition start = buffer.getEndPosition();
         cursor = unvalidatedRecord == null
                 ? context.reader().openCursor(partition, start, IsolationLevel.READ_COMMITTED, this)
-                : new ValidatingCursor(context.reader(), partition, start, unvalidatedRecord, compacted, this);
+                : new ValidatingCursor(context.reader(), partition, start, unvalidatedRecord, this);
         pauseFetching();
     }
 

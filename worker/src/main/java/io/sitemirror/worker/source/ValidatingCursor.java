@@ -39,7 +39,6 @@ final class ValidatingCursor implements LogCursor, LogListener {
     private final TopicIdPartition partition;
     private final LogPosition position;
     private final RecordFingerprint lastRecord;
-    private final boolean compacted;
     private final Listener listener;
     private State state;
     private LogCursor cursor;
@@ -51,13 +50,11 @@ final class ValidatingCursor implements LogCursor, LogListener {
             TopicIdPartition partition,
             LogPosition position,
             RecordFingerprint lastRecord,
-            boolean compacted,
             Listener listener) {
         this.reader = reader;
         this.partition = partition;
         this.position = position;
         this.lastRecord = lastRecord;
-        this.compacted = compacted;
         this.listener = listener;
         scan = new LastRecordScan(partition.topicId(), lastRecord.coordinates().offset(), position.offset());
         state = lastRecord.isUnknown() ? State.SCAN_NEEDED : State.READING_LAST_RECORD;
@@ -129,17 +126,17 @@ final class ValidatingCursor implements LogCursor, LogListener {
     private void compareLastRecord(LogChunk chunk) {
         long offset = lastRecord.coordinates().offset();
         LastRecordScan entry = new LastRecordScan(partition.topicId(), offset, offset + 1);
-        boolean passed = entry.addChunk(chunk);
+        entry.addChunk(chunk);
         recordMatches = lastRecord.equals(entry.getLastRecord());
         if (recordMatches) {
             continueAfterLastRecord(chunk);
             return;
         }
         LogBatch batch = chunk.batches().isEmpty() ? null : chunk.batches().get(0);
-        // Without compaction, an offset that the cursor has passed without a batch belongs to an aborted transaction.
+        // A missing batch proves nothing, because an earlier cleanup.policy may have compacted it.
         boolean differs = (batch != null && batch.baseOffset() <= offset)
                 ? batch.isMarker() || entry.getLastRecord() != null
-                : passed && !compacted;
+                : chunk.firstOmittedOffset() <= offset;
         reopenCursor(position, differs ? State.RECORD_DIFFERS : State.SCAN_NEEDED);
     }
 
@@ -159,7 +156,8 @@ final class ValidatingCursor implements LogCursor, LogListener {
                 chunk.nextPosition(),
                 chunk.logStartOffset(),
                 chunk.lastStableOffset(),
-                chunk.highWatermark()));
+                chunk.highWatermark(),
+                chunk.firstOmittedOffset()));
     }
 
     /** {@code chunk} starts at the position. Before that is stable, the chunks are empty. */

@@ -20,14 +20,25 @@ public record RemoteTopic(
         int partitionCount,
         int maxMessageBytes,
         boolean exported,
-        Map<Integer, AdoptedPrefix> adoptedPrefixes) {
+        Map<Integer, AdoptedPrefix> adoptedPrefixes,
+        CopyHistory history) {
     public RemoteTopic(
             OriginTopic origin, String name, Uuid topicId, int partitionCount, int maxMessageBytes, boolean exported) {
-        this(origin, name, topicId, partitionCount, maxMessageBytes, exported, Map.of());
+        this(origin, name, topicId, partitionCount, maxMessageBytes, exported, Map.of(), CopyHistory.INITIAL);
     }
 
     /** Returns this topic with {@code prefixes} as its adopted prefixes. */
     public RemoteTopic withAdoptedPrefixes(Map<Integer, AdoptedPrefix> prefixes) {
-        return new RemoteTopic(origin, name, topicId, partitionCount, maxMessageBytes, exported, prefixes);
+        return new RemoteTopic(origin, name, topicId, partitionCount, maxMessageBytes, exported, prefixes, history);
+    }
+
+    public RemoteTopic withHistory(CopyHistory newHistory) {
+        return new RemoteTopic(
+                origin, name, topicId, partitionCount, maxMessageBytes, exported, adoptedPrefixes, newHistory);
+    }
+
+    /** Returns the number of first partitions, to which a rule's start position applies. */
+    public int getInitialPartitionCount() {
+        return partitionCount - history.addedPartitionCount();
     }
 }

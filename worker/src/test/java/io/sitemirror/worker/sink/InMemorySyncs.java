@@ -15,7 +15,9 @@ import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -35,6 +37,7 @@ final class InMemorySyncs {
     private final Map<TopicIdPartition, Progress> progress = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, Map<Long, Long>> appends = new ConcurrentHashMap<>();
 
+    private final Map<TopicIdPartition, NavigableMap<Long, Integer>> leaderEpochs = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, StoredTail> tails = new ConcurrentHashMap<>();
 
     /** Decides whether a tail is stored. Otherwise the previous one remains, as after a crash. */
@@ -45,7 +48,12 @@ final class InMemorySyncs {
         return appends.computeIfAbsent(partition, unused -> new ConcurrentHashMap<>());
     }
 
+    private NavigableMap<Long, Integer> getLeaderEpochs(TopicIdPartition partition) {
+        return leaderEpochs.computeIfAbsent(partition, unused -> new ConcurrentSkipListMap<>());
+    }
+
     void discardProgress() {
+        leaderEpochs.clear();
         progress.clear();
         tails.clear();
     }
@@ -127,6 +135,18 @@ final class InMemorySyncs {
         }
 
         @Override
+        public OriginPosition findCopiedEpochEnd(int maxLeaderEpoch, long minCopyOffset) {
+            return getLeaderEpochs(partition).tailMap(minCopyOffset, true).descendingMap().entrySet().stream()
+                    .filter(entry -> entry.getValue() <= maxLeaderEpoch)
+                    .findFirst()
+                    .map(entry -> new OriginPosition(
+                            progress.get(partition).position().topicId(),
+                            entry.getValue(),
+                            getAppends(partition).get(entry.getKey()) + 1))
+                    .orElse(null);
+        }
+
+        @Override
         public long getStoredEndOffset() {
             return progress.containsKey(partition) ? progress.get(partition).copyEndOffset() : 0;
         }
@@ -147,6 +167,7 @@ final class InMemorySyncs {
             assertThat(copyOffset).isGreaterThanOrEqualTo(copyEndOffset);
             copyEndOffset = copyOffset + 1;
             getAppends(partition).put(copyOffset, originOffset);
+            getLeaderEpochs(partition).put(copyOffset, originLeaderEpoch);
         }
 
         @Override

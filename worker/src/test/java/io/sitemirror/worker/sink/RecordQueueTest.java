@@ -50,7 +50,7 @@ class RecordQueueTest {
         queue.onBlock(createBlock(10, 11));
 
         for (long copyOffset = 100; queue.advanceToRecords(recorder); ) {
-            int recordCount = queue.selectRecords(1_000, false).getRecordCount();
+            int recordCount = queue.selectRecords(1_000).getRecordCount();
             queue.acknowledgeRecords(recordCount, copyOffset, recorder, new FlowCounters());
             copyOffset += recordCount;
         }

@@ -193,6 +193,73 @@ class RestoredOriginTest extends LinkedSinkScenario {
         assertProblem(PartitionProblems.ORIGIN_DIVERGED, "offsets 5 to 7");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4})
+    void repeatsNothingIfALostTailHasCompactedCommonRecordsOutOfTheCopy(int retainedCount) {
+        copyInitialRecords("compact", 5);
+        origin.electLeader();
+        appendRecords(5);
+        assertEachRecordIsCopiedOnce();
+        compactLog(copy, retainedCount, 5);
+        long copyEndOffset = copy.getEndOffset();
+        origin.truncate(5);
+        origin.removeLeaderEpoch(1);
+        appendRecords(1);
+
+        runSink();
+
+        assertThat(getCopiedTimestamps(copyEndOffset)).containsExactly(10L);
+        assertThat(target.problems.getProblems())
+                .filteredOn(problem -> problem.kind().equals(PartitionProblems.ORIGIN_DIVERGED))
+                .extracting(Problem::cause)
+                .singleElement()
+                .asString()
+                .contains("offsets 5 to 9");
+    }
+
+    @Test
+    void repeatsAndReportsNothingIfTheOriginWasCompactedUnderAnEarlierPolicy() {
+        createTopic("delete");
+        for (int index = 0; index < 20; index++) {
+            appendKeyedRecord(index < 5 || index == 15 ? index : -1);
+        }
+        assertEachRecordIsCopiedOnce();
+        appendKeyedRecord(-1);
+        appendKeyedRecord(-1);
+        origin.compactByKey();
+
+        assertEachRecordIsCopiedOnce();
+        assertThat(target.problems.getProblems()).isEmpty();
+    }
+
+    @Test
+    void repeatsNoTombstoneThatTheCopyRemovedUnderAnEarlierPolicy() {
+        copyInitialRecords("delete", 5);
+        appendTombstone();
+        appendRecords(1);
+        assertEachRecordIsCopiedOnce();
+        compactLog(copy, 5, 6);
+        compactLog(origin, 6, 7);
+        long copyEndOffset = copy.getEndOffset();
+
+        runSink();
+
+        assertThat(getCopiedTimestamps(copyEndOffset)).isEmpty();
+        assertProblem(PartitionProblems.ORIGIN_UNVERIFIED, "offsets 0 to 5");
+    }
+
+    private List<Long> getCopiedTimestamps(long firstCopyOffset) {
+        return copy.getRecordHistory().stream()
+                .filter(record -> record.offset() >= firstCopyOffset)
+                .map(LogRecord::timestamp)
+                .toList();
+    }
+
+    private void appendKeyedRecord(int key) {
+        ByteBuffer bytes = ByteBuffer.wrap(new byte[] {(byte) key});
+        origin.appendRecords(List.of(new LogRecord(0, recordCount++, bytes, bytes, new Header[0])));
+    }
+
     private void appendTombstone() {
         origin.appendRecords(List.of(new LogRecord(0, recordCount++, ByteBuffer.allocate(1), null, new Header[0])));
     }

@@ -38,6 +38,16 @@ public abstract class ForwardingLogReader implements LogReader {
     }
 
     @Override
+    public Cancellable listOffsetByTopicId(
+            TopicIdPartition partition,
+            long timestampMs,
+            IsolationLevel isolation,
+            Consumer<Long> onResult,
+            Consumer<KafkaException> onError) {
+        return delegate.listOffsetByTopicId(partition, timestampMs, isolation, onResult, onError);
+    }
+
+    @Override
     public Cancellable findProducerStates(
             TopicPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError) {
         return delegate.findProducerStates(partition, onResult, onError);

@@ -56,6 +56,20 @@ final class SimulatedLogReader implements LogReader {
     }
 
     @Override
+    public Cancellable listOffsetByTopicId(
+            TopicIdPartition partition,
+            long timestampMs,
+            IsolationLevel isolation,
+            Consumer<Long> onResult,
+            Consumer<KafkaException> onError) {
+        Function<SimulatedLog, Long> handler = log -> {
+            checkTopicId(log, partition.topic(), partition.topicId());
+            return findOffset(log, timestampMs, isolation);
+        };
+        return new Read<>(partition.topicPartition(), handler, onResult, onError).send();
+    }
+
+    @Override
     public Cancellable findProducerStates(
             TopicPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError) {
         return new Read<>(partition, SimulatedLog::getProducerStates, onResult, onError).send();
@@ -68,6 +82,12 @@ final class SimulatedLogReader implements LogReader {
             Consumer<LogPosition> onResult,
             Consumer<KafkaException> onError) {
         return new Read<>(partition, log -> log.findEpochEnd(leaderEpoch), onResult, onError).send();
+    }
+
+    private static void checkTopicId(SimulatedLog log, String topic, Uuid topicId) {
+        if (!topicId.equals(log.getTopicId())) {
+            throw new UnknownTopicIdException("Topic " + topic + " has ID " + log.getTopicId() + ".");
+        }
     }
 
     private static long findOffset(SimulatedLog log, long timestampMs, IsolationLevel isolation) {
@@ -199,9 +219,8 @@ final class SimulatedLogReader implements LogReader {
         private Runnable createResponse(SimulatedLog log) {
             if (topicId.equals(Uuid.ZERO_UUID)) {
                 topicId = log.getTopicId();
-            } else if (!topicId.equals(log.getTopicId())) {
-                throw new UnknownTopicIdException("Topic " + partition.topic() + " has ID " + log.getTopicId() + ".");
             }
+            checkTopicId(log, partition.topic(), topicId);
             long offset = position.offset();
             LogPosition end = position.leaderEpoch() == UNKNOWN_EPOCH || position.leaderEpoch() > log.getLeaderEpoch()
                     ? LogPosition.ofOffset(log.getEndOffset())
@@ -227,6 +246,7 @@ final class SimulatedLogReader implements LogReader {
             long offset = position.offset();
             List<LogBatch> batches = new ArrayList<>();
             LogPosition next = position;
+            long firstOmittedOffset = Long.MAX_VALUE;
             for (LogBatch batch : log.getBatches(offset, 1 + cluster.getRandom().nextInt(MAX_CHUNK_BATCH_COUNT))) {
                 if (batch.lastOffset() < endOffset) {
                     next = new LogPosition(batch.leaderEpoch(), batch.lastOffset() + 1);
@@ -235,10 +255,18 @@ final class SimulatedLogReader implements LogReader {
                                 batch.baseOffset() >= offset
                                         ? batch
                                         : SimulatedLog.filterRecords(batch, record -> record.offset() >= offset));
+                    } else {
+                        firstOmittedOffset = Math.min(firstOmittedOffset, batch.baseOffset());
                     }
                 }
             }
-            return new LogChunk(batches, next, log.getStartOffset(), log.getLastStableOffset(), log.getEndOffset());
+            return new LogChunk(
+                    batches,
+                    next,
+                    log.getStartOffset(),
+                    log.getLastStableOffset(),
+                    log.getEndOffset(),
+                    firstOmittedOffset);
         }
 
         private void deliverChunk(SimulatedLog log, int leaderEpoch, LogChunk chunk, long readNanos) {

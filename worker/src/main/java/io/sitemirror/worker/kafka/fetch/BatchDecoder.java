@@ -33,6 +33,7 @@ public final class BatchDecoder implements RecordIterator {
     private final long firstOffset;
     private final RecordSizeLimit limit;
     private int remainingCount;
+    private long nextOffset;
 
     private BatchDecoder(byte[] bytes, long firstOffset, BufferSupplier buffers, RecordSizeLimit limit) {
         this.firstOffset = firstOffset;
@@ -40,6 +41,7 @@ public final class BatchDecoder implements RecordIterator {
         batch = (DefaultRecordBatch) wrapBatch(bytes);
         storedRecords = ByteBuffer.wrap(bytes).position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
         remainingCount = batch.countOrNull();
+        nextOffset = batch.baseOffset();
         decompressor = batch.isCompressed() && remainingCount > 0 ? batch.recordInputStream(buffers) : null;
     }
 
@@ -90,7 +92,7 @@ public final class BatchDecoder implements RecordIterator {
         int unreadSize = size - body.remaining();
         body.get(); // The attributes are unused.
         long createTime = batch.baseTimestamp() + ByteUtils.readVarlong(body);
-        long offset = batch.baseOffset() + ByteUtils.readVarint(body);
+        long offset = assignOffset(ByteUtils.readVarint(body));
         if (offset < firstOffset) {
             skipBytes(unreadSize);
             return null;
@@ -109,6 +111,20 @@ public final class BatchDecoder implements RecordIterator {
         }
         long timestamp = batch.timestampType() == TimestampType.LOG_APPEND_TIME ? batch.maxTimestamp() : createTime;
         return new LogRecord(offset, timestamp, key, value, headers);
+    }
+
+    /**
+     * A broker reserves one offset per record, but does not validate the deltas of an uncompressed batch. Returns the
+     * nearest offset that follows the previous record and leaves one in the batch for each remaining record.
+     */
+    private long assignOffset(int offsetDelta) throws IOException {
+        long maxOffset = batch.lastOffset() - remainingCount;
+        if (nextOffset > maxOffset) {
+            throw new IOException("it has fewer offsets than its " + batch.countOrNull() + " records");
+        }
+        long offset = Math.max(nextOffset, Math.min(batch.baseOffset() + offsetDelta, maxOffset));
+        nextOffset = offset + 1;
+        return offset;
     }
 
     private ByteBuffer readBody(int size) throws IOException {

@@ -8,11 +8,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchResponse;
 
 /** Groups per-partition queries into one request per leader, and retries each until it has a result of type T. */
 abstract class BatchedLookup<T> {
@@ -40,6 +42,12 @@ abstract class BatchedLookup<T> {
 
     final Cancellable submitQuery(
             TopicPartition partition, long argument, Consumer<T> onResult, Consumer<KafkaException> onError) {
+        return submitQuery(new TopicIdPartition(Uuid.ZERO_UUID, partition), argument, onResult, onError);
+    }
+
+    /** The requests identify topics by name, so the broker confirms a nonzero topic ID before and after its answer. */
+    final Cancellable submitQuery(
+            TopicIdPartition partition, long argument, Consumer<T> onResult, Consumer<KafkaException> onError) {
         Query query = new Query(partition, argument, onResult, onError);
         enqueueQuery(query);
         return () -> query.cancelled = true;
@@ -61,8 +69,10 @@ abstract class BatchedLookup<T> {
                 continue;
             }
             FetchContext.Leader leader = context.findLeader(query.partition);
-            if (leader == null) {
-                query.retry.scheduleWithoutLeader(query.partition.topic(), Uuid.ZERO_UUID);
+            if (leader == null
+                    || (query.hasTopicId()
+                            && !query.key.topicId().equals(context.findTopicId(query.partition.topic())))) {
+                query.retry.scheduleWithoutLeader(query.partition.topic(), query.key.topicId());
             } else if (deferredQueries.containsKey(leader.brokerId())) {
                 deferredQueries.get(leader.brokerId()).add(query);
             } else {
@@ -76,19 +86,36 @@ abstract class BatchedLookup<T> {
         deferredQueries.put(brokerId, new ArrayList<>());
         Runnable resumeQueries =
                 () -> Objects.requireNonNull(deferredQueries.remove(brokerId)).forEach(this::enqueueQuery);
-        context.getClient()
-                .send(
-                        brokerId,
-                        connectionIndex,
-                        createRequest(batch.partitions),
-                        response -> {
-                            resumeQueries.run();
-                            batch.onResponse(response);
-                        },
-                        failure -> {
-                            resumeQueries.run();
-                            batch.onFailure(failure);
-                        });
+        Consumer<KafkaException> onFailure = failure -> {
+            resumeQueries.run();
+            batch.onFailure(failure);
+        };
+        Consumer<AbstractResponse> onResponse = response -> confirmTopicIds(brokerId, batch, onFailure, () -> {
+            resumeQueries.run();
+            batch.onResponse(response);
+        });
+        confirmTopicIds(
+                brokerId,
+                batch,
+                onFailure,
+                () -> context.getClient()
+                        .send(brokerId, connectionIndex, createRequest(batch.partitions), onResponse, onFailure));
+    }
+
+    private void confirmTopicIds(int brokerId, Batch batch, Consumer<KafkaException> onFailure, Runnable nextStep) {
+        List<Fetcher.PartitionKey> keys = batch.queries.values().stream()
+                .filter(Query::hasTopicId)
+                .map(query -> query.key)
+                .toList();
+        if (keys.isEmpty()) {
+            nextStep.run();
+            return;
+        }
+        Consumer<FetchResponse> onResponse = response -> {
+            batch.retryUnconfirmedQueries(TopicIdProbe.parseResponse(response));
+            nextStep.run();
+        };
+        context.getClient().send(brokerId, connectionIndex, TopicIdProbe.createRequest(keys), onResponse, onFailure);
     }
 
     private final class Batch {
@@ -101,6 +128,16 @@ abstract class BatchedLookup<T> {
             } else {
                 // Brokers reject a request that names a partition twice.
                 enqueueQuery(query);
+            }
+        }
+
+        void retryUnconfirmedQueries(Map<Fetcher.PartitionKey, Errors> probeErrors) {
+            for (Query query : List.copyOf(queries.values())) {
+                Errors error = probeErrors.getOrDefault(query.key, Errors.NONE);
+                if (query.hasTopicId() && error != TopicIdProbe.CONFIRMATION) {
+                    queries.remove(query.partition);
+                    query.retry.scheduleAfterError(error.exception());
+                }
             }
         }
 
@@ -126,13 +163,15 @@ abstract class BatchedLookup<T> {
 
     private final class Query {
         private final TopicPartition partition;
+        private final Fetcher.PartitionKey key;
         private final long argument;
         private final Consumer<T> onResult;
         private final FetchContext.Retry retry;
         private boolean cancelled;
 
-        Query(TopicPartition partition, long argument, Consumer<T> onResult, Consumer<KafkaException> onError) {
-            this.partition = partition;
+        Query(TopicIdPartition partition, long argument, Consumer<T> onResult, Consumer<KafkaException> onError) {
+            this.partition = partition.topicPartition();
+            key = new Fetcher.PartitionKey(partition.topicId(), partition.partition());
             this.argument = argument;
             this.onResult = onResult;
             retry = context.new Retry(() -> enqueueQuery(this), error -> {
@@ -140,6 +179,10 @@ abstract class BatchedLookup<T> {
                     onError.accept(error);
                 }
             });
+        }
+
+        boolean hasTopicId() {
+            return !key.topicId().equals(Uuid.ZERO_UUID);
         }
     }
 }

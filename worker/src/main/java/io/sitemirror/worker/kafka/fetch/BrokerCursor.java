@@ -254,13 +254,12 @@ final class BrokerCursor implements LogCursor {
     }
 
     private void lookUpOffset(long timestampMs, LongConsumer onResult) {
-        lookup = reader.listOffset(
-                partition,
+        lookup = reader.listOffsetByTopicId(
+                new TopicIdPartition(key.topicId(), partition),
                 timestampMs,
                 IsolationLevel.READ_UNCOMMITTED,
                 offset -> {
-                    // ListOffsets identifies topics by name, so the result may describe another incarnation.
-                    if (paused || !context.findTopicId(partition.topic()).equals(key.topicId())) {
+                    if (paused) {
                         requestFetch();
                     } else {
                         onResult.accept(offset);

@@ -10,6 +10,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 
 /**
  * Reads logs through an event loop's lookup and fetch connections. An event loop has at most one reader.
@@ -48,6 +49,17 @@ public final class BrokerLogReader implements LogReader {
     @Override
     public Cancellable listOffset(
             TopicPartition partition,
+            long timestampMs,
+            IsolationLevel isolation,
+            Consumer<Long> onResult,
+            Consumer<KafkaException> onError) {
+        return listOffsetByTopicId(
+                new TopicIdPartition(Uuid.ZERO_UUID, partition), timestampMs, isolation, onResult, onError);
+    }
+
+    @Override
+    public Cancellable listOffsetByTopicId(
+            TopicIdPartition partition,
             long timestampMs,
             IsolationLevel isolation,
             Consumer<Long> onResult,

@@ -81,12 +81,14 @@ final class FetchedPartition {
                 visibleBatches.add(batches.get(index));
             }
         }
+        int omittedIndex = omittedBatches.nextSetBit(firstIndex);
         return new LogChunk(
                 visibleBatches,
                 firstIndex == batches.size() ? position : getPositionAfter(batches.size() - 1),
                 data.logStartOffset(),
                 data.lastStableOffset(),
-                data.highWatermark());
+                data.highWatermark(),
+                omittedIndex < 0 ? Long.MAX_VALUE : batches.get(omittedIndex).baseOffset());
     }
 
     private LogPosition getPositionAfter(int batchIndex) {

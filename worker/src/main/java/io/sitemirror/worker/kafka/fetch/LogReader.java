@@ -46,6 +46,14 @@ public interface LogReader {
             Consumer<Long> onResult,
             Consumer<KafkaException> onError);
 
+    /** Like {@link #listOffset}, but never returns an offset of another topic that has or had the same name. */
+    Cancellable listOffsetByTopicId(
+            TopicIdPartition partition,
+            long timestampMs,
+            IsolationLevel isolation,
+            Consumer<Long> onResult,
+            Consumer<KafkaException> onError);
+
     /** Looks up the partition's producer states by producer ID, as of the leader's log end (DescribeProducers). */
     Cancellable findProducerStates(
             TopicPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError);

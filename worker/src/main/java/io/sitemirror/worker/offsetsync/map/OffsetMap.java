@@ -101,6 +101,23 @@ public record OffsetMap(List<Segment> segments, List<RetentionLoss> losses, Sync
                 .allMatch(range -> range.permitsRecord(copyOffset, header.offset()));
     }
 
+    /** Returns the end of the last range that has at most {@code maxLeaderEpoch} and ends after {@code minCopyOffset}. */
+    public @Nullable OriginPosition findCopiedEpochEnd(int maxLeaderEpoch, long minCopyOffset) {
+        OriginPosition end = null;
+        for (OffsetRange range : progress.ranges()) {
+            int segmentIndex = findSegmentIndex(range.copyOffset());
+            if (segmentIndex >= 0
+                    && range.originLeaderEpoch() <= maxLeaderEpoch
+                    && range.getCopyEndOffset() > minCopyOffset) {
+                end = new OriginPosition(
+                        segments.get(segmentIndex).start().topicId(),
+                        range.originLeaderEpoch(),
+                        range.getOriginEndOffset());
+            }
+        }
+        return end;
+    }
+
     public OriginPosition getSegmentEnd(int index) {
         LogPosition end = index == segments.size() - 1
                 ? progress.originEnd()

@@ -5,6 +5,9 @@ import java.util.List;
 
 /** Merges records, in copy order, into a bounded list of ranges. A record that extends a range allocates nothing. */
 public final class RangeAccumulator {
+    /** Copying resumes at the end of an epoch if an unclean election loses the later ones. */
+    private static final int RETAINED_EPOCH_END_COUNT = 4;
+
     private final List<OffsetRange> ranges;
     private final int maxRangeCount;
     private long emptyFromOffset;
@@ -30,11 +33,12 @@ public final class RangeAccumulator {
             long endOffset = ranges.get(ranges.size() - 1).getCopyEndOffset();
             int evictedIndex = 0;
             double minCost = Double.MAX_VALUE;
+            int oldestEpochEndIndex = findOldestRetainedEpochEnd(ranges);
             for (int index = 1; index < ranges.size() - maxRangeCount / 2; index++) {
                 long unmappedFromOffset = ranges.get(index - 1).getCopyEndOffset();
                 double cost = (double) (ranges.get(index + 1).copyOffset() - unmappedFromOffset)
                         / (double) (endOffset - unmappedFromOffset);
-                if (cost < minCost) {
+                if (cost < minCost && (index < oldestEpochEndIndex || !endsEpoch(ranges, index))) {
                     minCost = cost;
                     evictedIndex = index;
                 }
@@ -93,5 +97,18 @@ public final class RangeAccumulator {
         if (openRecordCount > 0 && ranges.get(lastIndex).recordCount() != openRecordCount) {
             ranges.set(lastIndex, ranges.get(lastIndex).withRecordCount(openRecordCount));
         }
+    }
+
+    private static int findOldestRetainedEpochEnd(List<OffsetRange> ranges) {
+        int index = ranges.size() - 1;
+        for (int count = 0; index > 0 && count < RETAINED_EPOCH_END_COUNT; ) {
+            index--;
+            count += endsEpoch(ranges, index) ? 1 : 0;
+        }
+        return index;
+    }
+
+    private static boolean endsEpoch(List<OffsetRange> ranges, int index) {
+        return ranges.get(index).originLeaderEpoch() != ranges.get(index + 1).originLeaderEpoch();
     }
 }

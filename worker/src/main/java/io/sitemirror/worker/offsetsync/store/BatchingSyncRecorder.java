@@ -261,6 +261,12 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         }
 
         @Override
+        public @Nullable OriginPosition findCopiedEpochEnd(int maxLeaderEpoch, long minCopyOffset) {
+            return builder.build(fenceLeaderEpoch, fenceOffset, sequence)
+                    .findCopiedEpochEnd(maxLeaderEpoch, minCopyOffset);
+        }
+
+        @Override
         public long getStoredEndOffset() {
             return storedEndOffset;
         }

@@ -3,7 +3,6 @@ package io.sitemirror.worker.sink.divergence;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.RecordFingerprint;
-import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -19,8 +18,7 @@ public final class DivergenceResolver implements Cancellable {
             long startOffset,
             long endOffset,
             boolean compacted,
-            @Nullable RecordFingerprint fencedLastRecord,
-            PartitionRecorder recorder) {}
+            @Nullable RecordFingerprint fencedLastRecord) {}
 
     /** The subscriber that received the divergence. */
     public interface Subscriber {
@@ -97,15 +95,15 @@ public final class DivergenceResolver implements Cancellable {
         search.start(
                 copy.startOffset(),
                 copy.endOffset(),
-                copy.recorder().getStreamStartOffset(),
-                copy.recorder().getSegmentStartOffsets());
+                scope.recorder().getStreamStartOffset(),
+                scope.recorder().getSegmentStartOffsets());
     }
 
     /** {@code copied} is the copy's last record up to the origin offset of {@code other}. */
     private void compareRecords(OriginPosition position, OtherLastRecord other, @Nullable RecordFingerprint copied) {
         boolean verified = other.fingerprint().equals(copied)
                 || other.fingerprint().equals(copy.fencedLastRecord())
-                || other.getOffset() < copy.recorder().getStreamStartOffset();
+                || other.getOffset() < scope.recorder().getStreamStartOffset();
         if (verified || mayHaveBeenRemoved(other, copied)) {
             beforeResolution.run();
             subscriber.acceptLastRecord(other, verified);
@@ -127,7 +125,9 @@ public final class DivergenceResolver implements Cancellable {
         boolean followsClaimedRecord = claimed == null
                 || claimed.isUnknown()
                 || other.getOffset() > claimed.coordinates().offset();
-        return (copied == null && Objects.requireNonNull(search).hasReachedDeletedRecords())
-                || (copy.compacted() && (other.tombstone() || followsClaimedRecord));
+        DivergenceSearch completedSearch = Objects.requireNonNull(search);
+        boolean compacted = copy.compacted() || completedSearch.hasGapAfterCommonRecord();
+        return (copied == null && completedSearch.hasReachedDeletedRecords())
+                || (compacted && (other.tombstone() || followsClaimedRecord));
     }
 }

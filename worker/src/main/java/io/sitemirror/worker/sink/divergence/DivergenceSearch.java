@@ -49,6 +49,11 @@ final class DivergenceSearch implements LogListener, Cancellable {
     private boolean endsWithinReportedEpoch;
     private long firstLostOffset;
     private boolean reachedDeletedRecords;
+
+    /** The first offset from {@link #probeOffset} on that is not known to hold a marker. */
+    private long expectedRecordOffset;
+
+    private boolean gapFollowsCommonRecord;
     private Runnable comparingSearch = () -> {};
     private Cancellable operation = () -> {};
 
@@ -82,6 +87,11 @@ final class DivergenceSearch implements LogListener, Cancellable {
         return reachedDeletedRecords;
     }
 
+    /** Returns whether compaction may have removed records between the last common one and the next in the copy. */
+    boolean hasGapAfterCommonRecord() {
+        return gapFollowsCommonRecord;
+    }
+
     @Override
     public void cancel() {
         operation.cancel();
@@ -89,9 +99,12 @@ final class DivergenceSearch implements LogListener, Cancellable {
 
     @Override
     public void onChunk(LogChunk chunk) {
-        CopiedBatchFilter filter = new CopiedBatchFilter(scope.mayBeCopied());
+        CopiedBatchFilter filter = new CopiedBatchFilter(scope.recorder()::mayContainRecord);
         for (int index = 0; index < chunk.batches().size(); index++) {
             LogBatch batch = chunk.batches().get(index);
+            if (batch.isMarker() && batch.baseOffset() == expectedRecordOffset) {
+                expectedRecordOffset++;
+            }
             filter.startLookAhead(chunk.batches().subList(index, chunk.batches().size()));
             if (!filter.acceptBatch(batch)) {
                 continue;
@@ -110,6 +123,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
         }
         if (chunk.nextPosition().offset() >= endOffset) {
             operation.cancel();
+            gapFollowsCommonRecord |= expectedRecordOffset < endOffset;
             endOffset = probeOffset;
             continueSearch();
         }
@@ -119,6 +133,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
     public void onRecordsDeleted(long firstDeletedOffset, long logStartOffset) {
         // The cursor continues at the first retained record.
         reachedDeletedRecords = true;
+        expectedRecordOffset = logStartOffset;
     }
 
     @Override
@@ -139,11 +154,12 @@ final class DivergenceSearch implements LogListener, Cancellable {
                 probeOffset = segmentStart < endOffset ? Math.max(probeOffset, segmentStart) : probeOffset;
             }
             distance = Math.min(2 * distance, endOffset);
+            expectedRecordOffset = probeOffset;
             operation = scope.reader()
                     .openCursor(scope.copy(), LogPosition.ofOffset(probeOffset), IsolationLevel.READ_UNCOMMITTED, this);
             return;
         }
-        OriginPosition position = endsWithinReportedEpoch ? divergence.reported() : commonEnd;
+        OriginPosition position = endsWithinReportedEpoch ? divergence.reported() : findCommonEnd();
         boolean precedesPosition =
                 lastCommonRecord != null && lastCommonRecord.coordinates().isBefore(position);
         if (endsWithinReportedEpoch && lastCommonRecord != null && !precedesPosition) {
@@ -155,6 +171,21 @@ final class DivergenceSearch implements LogListener, Cancellable {
                     precedesPosition ? lastCommonRecord : null,
                     Math.min(firstLostOffset, position.offset())));
         }
+    }
+
+    /** The offset syncs also have the common records that compaction or retention has removed from the copy. */
+    private OriginPosition findCommonEnd() {
+        OriginPosition reported = divergence.reported();
+        OriginPosition copiedEnd = divergence.mayReuseEpochs()
+                ? null
+                : scope.recorder().findCopiedEpochEnd(reported.leaderEpoch(), startOffset);
+        if (copiedEnd == null || !copiedEnd.topicId().equals(reported.topicId())) {
+            return commonEnd;
+        }
+        long offset = Math.min(copiedEnd.offset(), reported.offset());
+        return offset > commonEnd.offset()
+                ? new OriginPosition(reported.topicId(), copiedEnd.leaderEpoch(), offset)
+                : commonEnd;
     }
 
     private void examineRecord(LogRecord record, OriginHeader header) {
@@ -181,6 +212,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
             endsWithinReportedEpoch |= !divergence.mayReuseEpochs()
                     && header.leaderEpoch() == divergence.reported().leaderEpoch();
             firstLostOffset = Math.min(firstLostOffset, header.offset());
+            gapFollowsCommonRecord = expectedRecordOffset < record.offset();
             endOffset = probeOffset;
         }
         continueSearch();

@@ -31,6 +31,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** The decoder and the builder agree with kafka-clients, and decoding allocates no more than its limit. */
 public class BatchDecoderFuzzTest {
@@ -44,6 +45,7 @@ public class BatchDecoderFuzzTest {
                         ProduceBatch.HEADER_SIZE)
                 .put(records);
         batch.putInt(Long.BYTES, batch.capacity() - MemoryRecords.LOG_OVERHEAD)
+                .putInt(DefaultRecordBatch.LAST_OFFSET_DELTA_OFFSET, recordCount - 1)
                 .putInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET, recordCount);
         assertAllocatesAtMost(Allocations.MAX_FUZZ_BYTES, () -> {
             try {
@@ -184,5 +186,34 @@ public class BatchDecoderFuzzTest {
             }
         }
         return result;
+    }
+
+    @Example
+    void assignsIncreasingOffsetsWithinTheBatchWhateverItsDeltas() {
+        assertThat(decodeOffsets(2, 0, 0, 0)).containsExactly(0L, 1L, 2L);
+        assertThat(decodeOffsets(2, 1, 2, 3)).containsExactly(0L, 1L, 2L);
+        assertThat(decodeOffsets(2, 2, -1, 1)).containsExactly(0L, 1L, 2L);
+        assertThat(decodeOffsets(4, 2, 5)).containsExactly(2L, 4L);
+        assertThat(decodeOffsets(9, 1, 4, 8)).containsExactly(1L, 4L, 8L);
+    }
+
+    private static List<Long> decodeOffsets(int lastOffsetDelta, int... offsetDeltas) {
+        SimpleRecord[] input = new SimpleRecord[offsetDeltas.length];
+        Arrays.fill(input, new SimpleRecord(0, new byte[0]));
+        ByteBuffer batch = ByteBuffer.wrap(encodeWithKafka(2, CompressionType.NONE, input))
+                .putInt(DefaultRecordBatch.LAST_OFFSET_DELTA_OFFSET, lastOffsetDelta);
+        int recordSize = (batch.capacity() - ProduceBatch.HEADER_SIZE) / input.length;
+        for (int index = 0; index < input.length; index++) {
+            // A record's size, attributes and timestamp delta take one byte each.
+            ByteUtils.writeVarint(
+                    offsetDeltas[index], batch.position(ProduceBatch.HEADER_SIZE + index * recordSize + 3));
+        }
+        List<Long> offsets = new ArrayList<>();
+        try (RecordIterator records = BatchDecoder.openBatch(batch.array(), 0, BufferSupplier.NO_CACHING, LIMIT)) {
+            for (LogRecord record = records.readNext(); record != null; record = records.readNext()) {
+                offsets.add(record.offset());
+            }
+        }
+        return offsets;
     }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.RawHeader;
 import io.sitemirror.worker.kafka.fetch.LogReaderFixture.RecordingCursor;
+import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import java.util.ArrayList;
 import java.util.List;
@@ -219,5 +220,34 @@ class BrokerLogReaderIT {
         waitUntil(() ->
                 assertThat(offsets).extracting(offset -> offset.getNow(null)).containsExactly(0L, 3L, 1L, -1L));
         assertThat(epochEnd).succeedsWithin(TIMEOUT).isEqualTo(new LogPosition(0, 3));
+    }
+
+    @Test
+    void returnsNoOffsetOfAnotherTopicWithTheSameName() throws Exception {
+        TopicIdPartition deleted = fixture.createPartition(Map.of());
+        assertThat(findEndOffset(deleted)).succeedsWithin(TIMEOUT).isEqualTo(0L);
+        fixture.admin.deleteTopics(List.of(deleted.topic())).all().get();
+        TopicIdPartition recreated = fixture.createTopic(new NewTopic(deleted.topic(), 1, (short) 1));
+        fixture.sendValues(recreated, "a", "b");
+
+        // The reader's metadata still has the deleted topic's ID.
+        assertThat(findEndOffset(deleted))
+                .failsWithin(TIMEOUT)
+                .withThrowableThat()
+                .withCauseInstanceOf(UnknownTopicIdException.class);
+        assertThat(findEndOffset(recreated)).succeedsWithin(TIMEOUT).isEqualTo(2L);
+    }
+
+    private CompletableFuture<Long> findEndOffset(TopicIdPartition partition) {
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        return fixture.callOnLoop(() -> {
+            Cancellable lookup = fixture.reader.listOffsetByTopicId(
+                    partition,
+                    LogReader.LATEST_TIMESTAMP,
+                    READ_COMMITTED,
+                    result::complete,
+                    result::completeExceptionally);
+            return result.whenComplete((offset, error) -> lookup.cancel());
+        });
     }
 }

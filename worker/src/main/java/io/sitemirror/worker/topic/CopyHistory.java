@@ -1,0 +1,11 @@
+package io.sitemirror.worker.topic;
+
+/**
+ * Which partitions of a copy appeared while their origin was being mirrored, so that no record of theirs may be missing.
+ *
+ * @param newTopic whether the topic appeared after this site had begun to copy its origin site
+ * @param addedPartitionCount the number of last partitions whose origin logs are younger than the copy
+ */
+public record CopyHistory(boolean newTopic, int addedPartitionCount) {
+    public static final CopyHistory INITIAL = new CopyHistory(false, 0);
+}

@@ -1,0 +1,36 @@
+package io.sitemirror.worker.offsetsync.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+
+class EpochEndRetentionTest {
+    @Test
+    void findsTheEndsOfRecentEpochsAfterMostRangesAreEvicted() {
+        RangeAccumulator ranges = new RangeAccumulator(List.of(), 0, OffsetMap.MAX_RANGE_COUNT);
+        for (int offset = 0; offset < 1_000; offset++) {
+            ranges.addRecord(offset, offset / 100, 2L * offset);
+        }
+        OffsetMap map = new OffsetMap(
+                List.of(new Segment(0, new OriginPosition(Uuid.ONE_UUID, -1, 0), LogPosition.ofOffset(0))),
+                List.of(),
+                new SyncProgress(
+                        OffsetMap.EMPTY.getVersion(),
+                        0,
+                        1_000,
+                        new LogPosition(9, 1_999),
+                        false,
+                        ranges.getRanges(),
+                        null));
+
+        for (int epoch = 5; epoch <= 9; epoch++) {
+            assertThat(map.findCopiedEpochEnd(epoch, 0))
+                    .isEqualTo(new OriginPosition(Uuid.ONE_UUID, epoch, 200L * epoch + 199));
+        }
+        assertThat(map.findCopiedEpochEnd(5, 600)).isNull();
+    }
+}

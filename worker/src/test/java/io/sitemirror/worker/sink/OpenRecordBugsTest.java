@@ -1,0 +1,70 @@
+package io.sitemirror.worker.sink;
+
+import static io.sitemirror.testing.KnownBug.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.Test;
+
+class OpenRecordBugsTest extends LinkedSinkScenario {
+    private static final ByteBuffer VALUE = ByteBuffer.allocate(1);
+
+    @Test
+    void copyOfANonTransactionalTopicHasNoMarker() {
+        copyFirstRecord("delete");
+
+        expectFailure(
+                "markers-reach-consumers",
+                "markers in the copy",
+                () -> assertThat(copy.getBatches(0, 100))
+                        .as("markers in the copy")
+                        .noneMatch(LogBatch::isMarker));
+    }
+
+    @Test
+    void reportsATombstoneThatExpiredBeforeItWasCopied() {
+        copyFirstRecord("compact");
+        appendRecord(1, null);
+        appendRecord(2, VALUE);
+        origin.compact(record -> record.timestamp() < 2);
+
+        runSink();
+
+        expectFailure(
+                "missed-tombstones",
+                "incidents",
+                () -> assertThat(target.problems.getProblems()).as("incidents").isNotEmpty());
+    }
+
+    @Test
+    void reportsADeletedRecordAtAnOffsetThatARestoreReused() {
+        copyFirstRecord("delete");
+        origin.restoreSnapshot(0);
+        appendRecord(1, VALUE);
+        origin.deleteRecordsBefore(1);
+
+        runSink();
+
+        expectFailure(
+                "restore-hidden-by-retention",
+                "incidents",
+                () -> assertThat(target.problems.getProblems()).as("incidents").isNotEmpty());
+    }
+
+    private void copyFirstRecord(String cleanupPolicy) {
+        createTopic(cleanupPolicy);
+        appendRecord(0, VALUE);
+        runSink();
+        assertThat(copy.getRecordHistory()).hasSize(1);
+    }
+
+    /** Timestamps 0 and 1 share a key. */
+    private void appendRecord(int timestamp, ByteBuffer value) {
+        origin.appendRecords(List.of(new LogRecord(
+                0, timestamp, ByteBuffer.wrap(new byte[] {(byte) (timestamp / 2)}), value, new Header[0])));
+    }
+}
