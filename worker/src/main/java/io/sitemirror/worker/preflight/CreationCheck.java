@@ -71,6 +71,10 @@ final class CreationCheck {
     private void validateCopy(Durability durability, String originSite, Map<String, String> overrides, String subject) {
         OriginTopic origin = new OriginTopic(originSite, PROBE_NAME, Uuid.ZERO_UUID, 1, Map.of());
         Map<String, String> configs = CopyConfigs.computeExpected(CopyInputs.forNewCopy(origin, overrides));
+        // Workers omit the headroom if the brokers reject it.
+        configs.put(
+                TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+                Integer.toString(CopyConfigs.getMaxMessageBytes(origin.configs())));
         validateTopic(
                         durability,
                         OriginPartition.getRemoteTopicName(originSite, PROBE_NAME),

@@ -17,6 +17,9 @@ public final class CopyConfigs {
     private static final long DEFAULT_SEGMENT_BYTES = 1 << 30;
     private static final long ORIGIN_HEADER_ALLOWANCE_BYTES = 1_024;
 
+    /** Kafka 3 takes the largest value for unset, and applies {@code message.timestamp.difference.max.ms} instead. */
+    private static final String MAX_TIMESTAMP_DIFFERENCE_MS = Long.toString(Long.MAX_VALUE - 1);
+
     /** Kafka 4 rejects the smaller segments that Kafka 3 allows. */
     private static final long MIN_SEGMENT_BYTES = 1 << 20;
 
@@ -81,15 +84,17 @@ public final class CopyConfigs {
         expected.keySet().removeIf(name -> name.startsWith("compression."));
         expected.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
         expected.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "CreateTime");
-        expected.put(TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, Long.toString(Long.MAX_VALUE));
-        expected.put(TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG, Long.toString(Long.MAX_VALUE));
+        expected.put(TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, MAX_TIMESTAMP_DIFFERENCE_MS);
+        expected.put(TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG, MAX_TIMESTAMP_DIFFERENCE_MS);
         // The eighth covers recompression at a lower level. The limit never decreases, because a backlog may hold
         // records that the origin accepted under a higher one.
         long originLimit = getMaxMessageBytes(originConfigs);
+        long requiredLimit = Math.max(originLimit, inputs.requiredBatchSize());
         long limit = Math.max(
                 getSize(inputs.currentConfigs(), TopicConfig.MAX_MESSAGE_BYTES_CONFIG, 0),
-                addHeadroom(Math.max(originLimit, inputs.requiredBatchSize())));
-        expected.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Long.toString(limit));
+                inputs.rejectedNames().contains(TopicConfig.MAX_MESSAGE_BYTES_CONFIG)
+                        ? requiredLimit
+                        : addHeadroom(requiredLimit));
         // A broker also rejects a batch that is larger than a segment.
         long maxBatchBytes = addHeadroom(
                 Math.max(inputs.requiredBatchSize(), Math.min(originLimit, getSegmentBytes(originConfigs))));
@@ -99,7 +104,27 @@ public final class CopyConfigs {
         expected.keySet()
                 .removeIf(name -> inputs.rejectedNames().contains(name)
                         && !inputs.overrides().containsKey(name));
+        expected.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Long.toString(limit));
+        limitLocalRetention(
+                inputs, expected, TopicConfig.LOCAL_LOG_RETENTION_MS_CONFIG, TopicConfig.RETENTION_MS_CONFIG);
+        limitLocalRetention(
+                inputs, expected, TopicConfig.LOCAL_LOG_RETENTION_BYTES_CONFIG, TopicConfig.RETENTION_BYTES_CONFIG);
         return expected;
+    }
+
+    /** Brokers reject a tiered topic whose local limit exceeds its total limit. The value -2 makes them equal. */
+    private static void limitLocalRetention(
+            CopyInputs inputs, Map<String, String> expected, String localName, String totalName) {
+        Map<String, String> effective = new HashMap<>(inputs.currentConfigs());
+        effective.putAll(expected);
+        long localLimit = getNumber(effective, localName, -2);
+        long totalLimit = getNumber(effective, totalName, -1);
+        if (CopyRetention.isTiered(effective)
+                && !inputs.overrides().containsKey(localName)
+                && totalLimit >= 0
+                && (localLimit == -1 || localLimit > totalLimit)) {
+            expected.put(localName, "-2");
+        }
     }
 
     /** A fence's marker has the broker's time, and so restarts the retention time of its whole segment. */

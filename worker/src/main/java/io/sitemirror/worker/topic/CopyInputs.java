@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  *     no records, and null if it has not followed this topic before
  * @param keptLimits the stored result of {@link CopyRetention#getKeptLimits}
  * @param overrides from {@code topics.overrides}
- * @param bytesPerRecord the copy's mean stored record size, or 0 if unknown
  * @param requiredBatchSize the largest batch that the copy has rejected, or 0
- * @param rejectedNames the optional configs that the target does not accept
+ * @param rejectedNames the optional configs that the target does not accept, and {@code max.message.bytes} if it does
+ *     not accept the headroom
  */
 public record CopyInputs(
         OriginTopic origin,
@@ -22,14 +22,23 @@ public record CopyInputs(
         @Nullable Map<String, String> previousOriginConfigs,
         Map<String, Long> keptLimits,
         Map<String, String> overrides,
-        long bytesPerRecord,
+        RecordGrowth growth,
         int requiredBatchSize,
         Compaction compaction,
         Bound bound,
         Set<String> rejectedNames) {
     public static CopyInputs forNewCopy(OriginTopic origin, Map<String, String> overrides) {
         return new CopyInputs(
-                origin, Map.of(), Map.of(), Map.of(), overrides, 0, 0, Compaction.NORMAL, Bound.UNCHANGED, Set.of());
+                origin,
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                overrides,
+                RecordGrowth.UNKNOWN,
+                0,
+                Compaction.NORMAL,
+                Bound.UNCHANGED,
+                Set.of());
     }
 
     /** The state of {@link CopyRetention#findBoundMs}. It is unchanged until the groups' positions have been read. */

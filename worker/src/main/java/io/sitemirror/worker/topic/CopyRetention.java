@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,14 +47,17 @@ public final class CopyRetention {
     /** The origin header with its two lengths, and one more byte in the record's length. */
     private static final int RECORD_GROWTH_BYTES = OriginHeader.KEY.length() + OriginHeader.SIZE + 3;
 
-    /** The growth of the smallest record, which has 7 bytes. */
+    /** The growth of the smallest record, which has 7 bytes, by its header. Recompression can exceed it. */
     private static final double MAX_GROWTH_FACTOR = 8;
 
     /** The headers of five million records, which may arrive before the next measurement raises the factor. */
     private static final long UNMEASURED_GROWTH_BYTES = 256 << 20;
 
     /** With few factors, a derived size limit rarely changes and is distinguishable from an operator's. */
-    private static final List<Double> GROWTH_FACTORS = List.of(1.125, 1.25, 1.5, 2.0, 3.0, 5.0, MAX_GROWTH_FACTOR);
+    private static final List<Double> GROWTH_FACTORS = Stream.concat(
+                    Stream.of(1.125, 1.25, 1.5, 2.0, 3.0, 5.0),
+                    Stream.iterate(MAX_GROWTH_FACTOR, factor -> factor * 2).limit(30))
+            .toList();
 
     private final CopyInputs inputs;
     private final Map<String, String> requestedConfigs;
@@ -68,7 +73,8 @@ public final class CopyRetention {
         originLimits = parseLimits(requestedConfigs);
         if (!inputs.overrides().containsKey(RETENTION_BYTES_CONFIG)) {
             originLimits.put(
-                    RETENTION_BYTES_CONFIG, scaleSizeLimit(inputs.origin().configs(), selectGrowthFactor()));
+                    RETENTION_BYTES_CONFIG,
+                    scaleSizeLimit(inputs.origin().configs(), selectGrowthFactor(), UNMEASURED_GROWTH_BYTES));
         }
         originLimits.forEach((name, limit) -> limits.put(name, selectLimit(name, limit)));
         long originRetentionMs = getLimit(originLimits, RETENTION_MS_CONFIG);
@@ -174,7 +180,9 @@ public final class CopyRetention {
         boolean derived = (name.equals(RETENTION_MS_CONFIG) && hasSuspendedBound())
                 || (name.equals(CLEANUP_POLICY_CONFIG) && inputs.compaction() == CopyInputs.Compaction.SUSPENDED)
                 || (previousConfigs != null && !policyKept && isDerivedLimit(name, currentLimit, previousConfigs));
-        if (!derived && (currentLimit > initialLimit || (policyKept && currentLimit == initialLimit))) {
+        // Brokers refuse to compact a tiered topic, and disabling its tiering would delete records.
+        boolean changeable = derived && !(name.equals(CLEANUP_POLICY_CONFIG) && isTiered(inputs.currentConfigs()));
+        if (!changeable && (currentLimit > initialLimit || (policyKept && currentLimit == initialLimit))) {
             keptLimits.put(name, currentLimit);
         } else if (storedLimit != null && storedLimit <= currentLimit) {
             keptLimits.put(name, storedLimit);
@@ -219,7 +227,7 @@ public final class CopyRetention {
             return true;
         }
         return name.equals(RETENTION_BYTES_CONFIG)
-                ? GROWTH_FACTORS.stream().anyMatch(factor -> scaleSizeLimit(originConfigs, factor) == limit)
+                ? findGrowthFactor(limit, originConfigs).isPresent()
                 : name.equals(CLEANUP_POLICY_CONFIG) && inputs.compaction() == CopyInputs.Compaction.RESUMING;
     }
 
@@ -236,21 +244,39 @@ public final class CopyRetention {
         return limit == UNLIMITED && inputs.origin().name().endsWith("-repartition") ? DEFAULT_RETENTION_MS : limit;
     }
 
+    /** Without the origin's record sizes, the factor does not fall. */
     private double selectGrowthFactor() {
-        long size = inputs.bytesPerRecord();
+        long size = inputs.growth().bytesPerRecord();
+        double minFactor = inputs.growth().ratio() > 0
+                ? inputs.growth().ratio()
+                : findGrowthFactor(
+                                parseLimit(inputs.currentConfigs(), RETENTION_BYTES_CONFIG),
+                                Objects.requireNonNullElse(
+                                        inputs.previousOriginConfigs(),
+                                        inputs.origin().configs()))
+                        .orElse(MAX_GROWTH_FACTOR);
         return GROWTH_FACTORS.stream()
-                .filter(factor -> factor * (size - RECORD_GROWTH_BYTES) >= size)
+                .filter(factor -> factor >= minFactor
+                        && (factor >= MAX_GROWTH_FACTOR || factor * (size - RECORD_GROWTH_BYTES) >= size))
                 .findFirst()
-                .orElse(MAX_GROWTH_FACTOR);
+                .orElse(minFactor);
+    }
+
+    /** Returns the factor from which workers derive {@code limit}. Earlier releases added nothing to the factor 8. */
+    private Optional<Double> findGrowthFactor(long limit, Map<String, String> originConfigs) {
+        return GROWTH_FACTORS.stream()
+                .filter(factor -> scaleSizeLimit(originConfigs, factor, UNMEASURED_GROWTH_BYTES) == limit
+                        || (factor == MAX_GROWTH_FACTOR && scaleSizeLimit(originConfigs, factor, 0) == limit))
+                .filter(factor -> limit != UNLIMITED)
+                .findFirst();
     }
 
     /** An origin exceeds its limit by up to a segment. The second segment covers a change of the record size. */
-    private long scaleSizeLimit(Map<String, String> originConfigs, double growthFactor) {
+    private long scaleSizeLimit(Map<String, String> originConfigs, double growthFactor, long slackBytes) {
         double originSize = parseLimit(overlayConfigs(originConfigs), RETENTION_BYTES_CONFIG)
                 + 2.0 * CopyConfigs.getSegmentBytes(originConfigs);
-        double copySize = Math.min(originSize * MAX_GROWTH_FACTOR, originSize * growthFactor + UNMEASURED_GROWTH_BYTES);
         // The conversion saturates at UNLIMITED. The last term avoids round numbers, which operators choose.
-        return (long) (copySize + RECORD_GROWTH_BYTES);
+        return (long) (originSize * growthFactor + slackBytes + RECORD_GROWTH_BYTES);
     }
 
     private Map<String, String> overlayConfigs(Map<String, String> originConfigs) {

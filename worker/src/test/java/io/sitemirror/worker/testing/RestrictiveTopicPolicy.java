@@ -4,13 +4,14 @@ import java.util.Map;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.server.policy.CreateTopicPolicy;
 
-/** Requires large segments of topics whose name contains "policy", and forbids their unlimited retention. */
+/** Requires large segments, limited retention and batches of at most 8 MiB of topics whose name contains "policy". */
 public final class RestrictiveTopicPolicy implements CreateTopicPolicy {
     @Override
     public void validate(CreateTopicPolicy.RequestMetadata request) {
         Map<String, String> configs = request.configs();
         if (request.topic().contains("policy")
                 && (Long.parseLong(configs.getOrDefault("segment.bytes", "1073741824")) < 50 << 20
+                        || Long.parseLong(configs.getOrDefault("max.message.bytes", "0")) > 8 << 20
                         || "-1".equals(configs.get("retention.ms")))) {
             throw new PolicyViolationException("The topic violates the policy");
         }

@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.topic.CopyConfigs;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -218,8 +219,8 @@ public final class TopicAdmin {
         }
     }
 
-    /** Returns each topic's lowest mean of stored bytes per offset among its partitions. Small topics are absent. */
-    public Map<String, Long> measureRecordSizes(Set<String> names) {
+    /** Returns each topic's stored bytes per offset by partition index. A small partition is absent or has 0. */
+    public Map<String, List<Long>> measureRecordSizes(Set<String> names) {
         List<Integer> brokerIds = getResult(admin.describeCluster().nodes()).stream()
                 .map(Node::id)
                 .toList();
@@ -235,11 +236,15 @@ public final class TopicAdmin {
                         logSizes.merge(replica.getKey(), replica.getValue().size(), Math::max));
         logSizes.values().removeIf(size -> size < MIN_MEASURED_LOG_BYTES);
         Map<TopicPartition, Long> startOffsets = listOffsets(logSizes.keySet(), partition -> OffsetSpec.earliest());
-        Map<String, Long> recordSizes = new HashMap<>();
+        Map<String, List<Long>> recordSizes = new HashMap<>();
         listOffsets(logSizes.keySet(), partition -> OffsetSpec.latest()).forEach((partition, endOffset) -> {
             long offsetCount = endOffset - startOffsets.getOrDefault(partition, 0L);
             if (offsetCount > 0) {
-                recordSizes.merge(partition.topic(), logSizes.getOrDefault(partition, 0L) / offsetCount, Math::min);
+                List<Long> sizes = recordSizes.computeIfAbsent(partition.topic(), unused -> new ArrayList<>());
+                while (sizes.size() <= partition.partition()) {
+                    sizes.add(0L);
+                }
+                sizes.set(partition.partition(), Math.max(1, logSizes.getOrDefault(partition, 0L) / offsetCount));
             }
         });
         return recordSizes;

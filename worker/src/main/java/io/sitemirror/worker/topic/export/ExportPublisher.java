@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclBinding;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,8 @@ public final class ExportPublisher {
         transport.listen(Service.TOPICS, executor, Subscriber::new);
     }
 
-    /** Sends each subscriber the result of {@code newExportsByTarget} for its site. */
-    public void publishExports(Function<String, SiteExports> newExportsByTarget) {
+    /** Sends each subscriber the result of {@code newExportsByTarget} for its site, or nothing if it is null. */
+    public void publishExports(@Nullable Function<String, SiteExports> newExportsByTarget) {
         exportsByTarget = newExportsByTarget;
         List.copyOf(subscribers).forEach(Subscriber::onWritable);
     }
@@ -100,8 +101,17 @@ public final class ExportPublisher {
                     encodeDifference(next.acls(), previous.acls()),
                     MAX_ACLS_PER_MESSAGE,
                     acls -> ExportUpdate.newBuilder().addAllAddedAcls(acls));
+            Stream.concat(previous.recordSizes().keySet().stream(), next.recordSizes().keySet().stream())
+                    .distinct()
+                    .filter(name -> !next.getRecordSizes(name).equals(previous.getRecordSizes(name)))
+                    .forEach(name -> connection.send(ExportUpdate.newBuilder()
+                            .addRecordSizes(ExportUpdate.RecordSizes.newBuilder()
+                                    .setName(name)
+                                    .addAllSizes(next.getRecordSizes(name)))
+                            .build()));
             connection.send(ExportUpdate.newBuilder()
                     .setComplete(true)
+                    .setAclsUnfiltered(next.aclsUnfiltered())
                     .setAclsListed(next.aclsListed())
                     .build());
         }

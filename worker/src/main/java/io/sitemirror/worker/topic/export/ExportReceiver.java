@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,12 +22,15 @@ import org.apache.kafka.common.acl.AclBinding;
 public final class ExportReceiver implements ConnectionHandler {
     private static final int MAX_TOPIC_COUNT = 100_000;
     private static final int MAX_ACL_BYTES = 32 << 20;
+    private static final int MAX_RECORD_SIZE_COUNT = 1_000_000;
 
     private final Map<String, OriginTopic> topics = new HashMap<>();
     private final Set<AclBinding> acls = new HashSet<>();
+    private final Map<String, List<Long>> recordSizes = new HashMap<>();
     private final String origin;
     private final Consumer<SiteExports> listener;
     private int aclBytes;
+    private int recordSizeCount;
 
     public ExportReceiver(String origin, Consumer<SiteExports> listener) {
         this.origin = origin;
@@ -54,8 +58,15 @@ public final class ExportReceiver implements ConnectionHandler {
             throw new ProtocolException("Site " + origin + " exports more than " + MAX_TOPIC_COUNT + " topics or "
                     + MAX_ACL_BYTES + " bytes of ACLs");
         }
+        update.getRemovedTopicsList().forEach(name -> setRecordSizes(name, List.of()));
+        update.getRecordSizesList().forEach(sizes -> setRecordSizes(sizes.getName(), sizes.getSizesList()));
         if (update.getComplete()) {
-            listener.accept(new SiteExports(new HashMap<>(topics), new HashSet<>(acls), update.getAclsListed()));
+            listener.accept(new SiteExports(
+                    new HashMap<>(topics),
+                    new HashSet<>(acls),
+                    update.getAclsListed(),
+                    update.getAclsUnfiltered(),
+                    new HashMap<>(recordSizes)));
         }
     }
 
@@ -64,5 +75,16 @@ public final class ExportReceiver implements ConnectionHandler {
         topics.clear();
         acls.clear();
         aclBytes = 0;
+        recordSizes.clear();
+        recordSizeCount = 0;
+    }
+
+    private void setRecordSizes(String name, List<Long> sizes) {
+        List<Long> previousSizes = recordSizes.remove(name);
+        recordSizeCount -= previousSizes == null ? 0 : previousSizes.size();
+        if (!sizes.isEmpty() && topics.containsKey(name) && recordSizeCount + sizes.size() <= MAX_RECORD_SIZE_COUNT) {
+            recordSizes.put(name, sizes);
+            recordSizeCount += sizes.size();
+        }
     }
 }

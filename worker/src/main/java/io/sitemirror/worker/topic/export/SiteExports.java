@@ -1,6 +1,7 @@
 package io.sitemirror.worker.topic.export;
 
 import io.sitemirror.worker.topic.OriginTopic;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.acl.AclBinding;
@@ -11,7 +12,23 @@ import org.apache.kafka.common.acl.AclBinding;
  * @param topics by name at the origin
  * @param acls the site's own read ACLs, with its own topic names
  * @param aclsListed false if the site does not export ACLs or has not read them, so that none may be revoked
+ * @param aclsUnfiltered false if the list omits the ACLs of topics and groups that are not mirrored, as that of an
+ *     earlier release does, so that no denial may be revoked
+ * @param recordSizes by name of a topic with a size limit, each partition's stored bytes per offset, or 0 if unknown
  */
-public record SiteExports(Map<String, OriginTopic> topics, Set<AclBinding> acls, boolean aclsListed) {
+public record SiteExports(
+        Map<String, OriginTopic> topics,
+        Set<AclBinding> acls,
+        boolean aclsListed,
+        boolean aclsUnfiltered,
+        Map<String, List<Long>> recordSizes) {
     public static final SiteExports EMPTY = new SiteExports(Map.of(), Set.of(), false);
+
+    public SiteExports(Map<String, OriginTopic> topics, Set<AclBinding> acls, boolean aclsListed) {
+        this(topics, acls, aclsListed, aclsListed, Map.of());
+    }
+
+    public List<Long> getRecordSizes(String name) {
+        return recordSizes.getOrDefault(name, List.of());
+    }
 }

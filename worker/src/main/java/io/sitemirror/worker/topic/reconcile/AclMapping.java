@@ -20,12 +20,13 @@ final class AclMapping {
 
     private AclMapping() {}
 
-    /** Returns whether {@code acl} concerns reading one of the sorted {@code topicNames}, or a mirrored group. */
-    static boolean isExported(AclBinding acl, NavigableSet<String> topicNames, NameFilter groups) {
-        ResourcePattern pattern = acl.pattern();
-        if (getReadOperations(acl).isEmpty() || pattern.name().startsWith(TopicNames.INTERNAL_PREFIX)) {
-            return false;
-        }
+    /** Returns whether {@code acl} concerns reading a topic or group that is not internal. */
+    static boolean isExported(AclBinding acl) {
+        return !getReadOperations(acl).isEmpty() && !acl.pattern().name().startsWith(TopicNames.INTERNAL_PREFIX);
+    }
+
+    /** Returns whether {@code pattern} matches one of the sorted {@code topicNames}, or a mirrored group. */
+    static boolean matchesMirroredName(ResourcePattern pattern, NavigableSet<String> topicNames, NameFilter groups) {
         boolean prefixed = pattern.patternType() == PatternType.PREFIXED;
         if (isWildcard(pattern)) {
             return true;

@@ -18,10 +18,12 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.resource.ResourceType;
 
 /**
  * Imports the other sites' read ACLs. The catalog marks each imported ACL, which is never exported and is deleted when
- * no site exports it any more. An ACL that an operator created is never deleted.
+ * no site exports it any more. An ACL that an operator created is never deleted. A denial is deleted only when its
+ * origin has deleted it, because a wildcard grant outlasts the exclusion or deletion of the denied topic or group.
  */
 final class AclReconciler {
     private static final int MAX_CHANGES_PER_CYCLE = 2_000;
@@ -47,15 +49,11 @@ final class AclReconciler {
                 .collect(Collectors.toMap(ImportedAcl::binding, entry -> entry));
         Map<AclBinding, ImportedAcl> expectedAcls = new HashMap<>();
         new TreeMap<>(exports)
-                .forEach((site, siteExports) -> selectExported(
-                                siteExports.acls(), siteExports.topics().keySet())
-                        .flatMap(acl -> AclMapping.mapToTarget(site, acl).stream())
+                .forEach((site, siteExports) -> selectImported(site, siteExports, importedAcls.keySet())
                         .forEach(acl -> expectedAcls.putIfAbsent(acl, new ImportedAcl(site, acl))));
         expectedAcls.keySet().removeIf(acl -> existingAcls.contains(acl) && !importedAcls.containsKey(acl));
         List<ImportedAcl> revokedAcls = importedAcls.values().stream()
-                .filter(entry -> !expectedAcls.containsKey(entry.binding())
-                        && exports.getOrDefault(entry.originSite(), SiteExports.EMPTY)
-                                .aclsListed())
+                .filter(entry -> !expectedAcls.containsKey(entry.binding()) && isRevocable(entry, exports))
                 .toList();
         context.store()
                 .updateEntries(
@@ -73,9 +71,8 @@ final class AclReconciler {
                                 .map(ImportedAcl::binding)
                                 .filter(existingAcls::contains)
                                 .toList()));
-        return Optional.of(selectExported(
-                        existingAcls,
-                        context.store().getCatalog().get().exportedTopics().keySet())
+        return Optional.of(existingAcls.stream()
+                .filter(AclMapping::isExported)
                 .filter(acl -> !importedAcls.containsKey(acl))
                 .collect(Collectors.toSet()));
     }
@@ -109,11 +106,34 @@ final class AclReconciler {
                 .toList();
     }
 
-    private Stream<AclBinding> selectExported(Set<AclBinding> acls, Set<String> topicNames) {
-        TreeSet<String> sortedNames = new TreeSet<>(topicNames);
-        return acls.stream()
-                .filter(acl -> AclMapping.isExported(
-                        acl, sortedNames, context.config().get().groups()));
+    /** Returns the local forms of the site's ACLs that concern a copy or a mirrored group, or are imported denials. */
+    private Stream<AclBinding> selectImported(String site, SiteExports exports, Set<AclBinding> importedAcls) {
+        TreeSet<String> topicNames = new TreeSet<>(exports.topics().keySet());
+        context.store().getCatalog().get().remoteTopics().values().stream()
+                .filter(copy -> copy.origin().site().equals(site))
+                .forEach(copy -> topicNames.add(copy.origin().name()));
+        return exports.acls().stream().filter(AclMapping::isExported).flatMap(acl -> {
+            boolean mirrored = AclMapping.matchesMirroredName(
+                    acl.pattern(), topicNames, context.config().get().groups());
+            return AclMapping.mapToTarget(site, acl).stream()
+                    .filter(mapped -> mirrored || (isDenial(mapped) && importedAcls.contains(mapped)));
+        });
+    }
+
+    /** Returns whether the absence of {@code entry} from {@code exports} proves its deletion. */
+    private boolean isRevocable(ImportedAcl entry, Map<String, SiteExports> exports) {
+        SiteExports originExports = exports.getOrDefault(entry.originSite(), SiteExports.EMPTY);
+        if (!isDenial(entry.binding())) {
+            return originExports.aclsListed();
+        }
+        // A group has the same name at every site, so a site that has not answered may have the same denial.
+        return originExports.aclsUnfiltered()
+                && (entry.binding().pattern().resourceType() != ResourceType.GROUP
+                        || exports.keySet().containsAll(context.config().get().getOtherSites(context.site())));
+    }
+
+    private static boolean isDenial(AclBinding acl) {
+        return acl.entry().permissionType() == AclPermissionType.DENY;
     }
 
     private boolean runRequest(String aclOperation, Runnable request) {

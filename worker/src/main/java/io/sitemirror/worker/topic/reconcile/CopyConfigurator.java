@@ -4,13 +4,13 @@ import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.CopyInputs;
 import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RecordGrowth;
 import io.sitemirror.worker.topic.admin.ConfigRejection;
 import io.sitemirror.worker.topic.admin.Durability;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.KeptLimits;
-import java.time.Duration;
+import io.sitemirror.worker.topic.export.SiteExports;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,18 +19,11 @@ import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Collects each copy's {@link CopyInputs}, and creates or alters the topic with the resulting configs. */
 final class CopyConfigurator {
-    private static final Logger LOG = LoggerFactory.getLogger(CopyConfigurator.class);
-    private static final long MEASUREMENT_INTERVAL_NANOS =
-            Duration.ofSeconds(30).toNanos();
-
     /** A topic that was just created. */
     record CreatedCopy(Uuid topicId, int maxMessageBytes) {}
 
@@ -46,8 +39,8 @@ final class CopyConfigurator {
     private final CompactionSuspensions suspensions;
     private final UnreadRecordGuard unreadRecords;
     private final CopyProblems copyProblems;
-    private Map<String, Long> recordSizes = Map.of();
-    private long nextMeasurementNanos;
+    private final RecordSizeSampler recordSizes;
+    private Map<String, SiteExports> exports = Map.of();
 
     CopyConfigurator(ReconcilerContext context) {
         this.context = context;
@@ -56,7 +49,7 @@ final class CopyConfigurator {
         suspensions = new CompactionSuspensions(context);
         unreadRecords = new UnreadRecordGuard(context);
         copyProblems = new CopyProblems(context);
-        nextMeasurementNanos = context.nanoClock().getAsLong();
+        recordSizes = new RecordSizeSampler(context);
     }
 
     /** Creates a copy of each of {@code origins}, which is keyed by the copy's name. */
@@ -93,7 +86,8 @@ final class CopyConfigurator {
     }
 
     /** Returns {@code max.message.bytes} of each copy that has the expected configs afterwards. */
-    Map<String, Integer> updateConfigs(Map<String, ExistingCopy> copies) {
+    Map<String, Integer> updateConfigs(Map<String, ExistingCopy> copies, Map<String, SiteExports> newExports) {
+        exports = newExports;
         refreshInputs(copies);
         Map<String, Integer> messageLimits = new HashMap<>();
         Map<String, Map<String, String>> changes = new HashMap<>();
@@ -146,32 +140,16 @@ final class CopyConfigurator {
                 derivation.retention().findBoundMs().ifPresent(boundMs -> boundsMs.put(name, boundMs)));
         unreadRecords.scanCopies(boundsMs);
         Map<String, Uuid> topicIds = new HashMap<>();
-        Set<String> sizeLimitedNames = new HashSet<>();
+        Map<String, OriginTopic> origins = new HashMap<>();
         copies.forEach((name, copy) -> {
             topicIds.put(name, copy.topicId());
             if (copy.storedOrigin() != null && !copy.storedOrigin().equals(copy.origin())) {
                 followedOrigins.putIfAbsent(copy.topicId(), copy.storedOrigin());
             }
-            if (!copy.origin()
-                    .configs()
-                    .getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "-1")
-                    .startsWith("-")) {
-                sizeLimitedNames.add(name);
-            }
+            origins.put(name, copy.origin());
         });
         configCache.refreshConfigs(topicIds);
-        long nowNanos = context.nanoClock().getAsLong();
-        if (!sizeLimitedNames.isEmpty() && nowNanos - nextMeasurementNanos >= 0) {
-            nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
-            try {
-                recordSizes = context.admin().measureRecordSizes(sizeLimitedNames);
-            } catch (ApiException e) {
-                LOG.warn(
-                        "Cannot read log sizes, so retention.bytes of copies assumes the smallest records: {}",
-                        e.toString());
-                recordSizes = Map.of();
-            }
-        }
+        recordSizes.refreshSizes(origins);
     }
 
     private @Nullable Map<String, String> findPreviousConfigs(ExistingCopy copy) {
@@ -195,7 +173,9 @@ final class CopyConfigurator {
                 previousOriginConfigs,
                 keptLimits,
                 context.config().get().topics().getOverrides(context.site(), origin.name()),
-                recordSizes.getOrDefault(name, 0L),
+                RecordGrowth.compareSizes(
+                        exports.getOrDefault(origin.site(), SiteExports.EMPTY).getRecordSizes(origin.name()),
+                        recordSizes.getSizes().getOrDefault(name, List.of())),
                 context.store().getState().getRequiredBatchSize(name),
                 suspensions.getCompaction(name),
                 unreadRecords.getBound(name),

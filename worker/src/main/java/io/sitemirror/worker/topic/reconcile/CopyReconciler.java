@@ -91,7 +91,7 @@ final class CopyReconciler {
                 }
             }
         });
-        entries.addAll(updateCopies(state, existingCopies));
+        entries.addAll(updateCopies(state, existingCopies, exports));
         context.store().updateEntries(entries, List.of());
         createInBatches(missingCopies);
     }
@@ -179,9 +179,10 @@ final class CopyReconciler {
     }
 
     /** Adds partitions and alters configs where necessary, and returns the resulting entries. */
-    private List<CatalogEntry> updateCopies(CatalogState state, Map<String, ExistingCopy> copies) {
+    private List<CatalogEntry> updateCopies(
+            CatalogState state, Map<String, ExistingCopy> copies, Map<String, SiteExports> exports) {
         Function<String, Local> getLocal = name -> Objects.requireNonNull(state.getLocal(name));
-        Map<String, Integer> messageLimits = configurator.updateConfigs(copies);
+        Map<String, Integer> messageLimits = configurator.updateConfigs(copies, exports);
         Map<String, Integer> partitionCounts = new HashMap<>();
         copies.forEach((name, copy) -> {
             OriginTopic origin = copy.origin();

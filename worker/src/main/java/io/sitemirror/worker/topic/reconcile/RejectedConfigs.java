@@ -1,5 +1,7 @@
 package io.sitemirror.worker.topic.reconcile;
 
+import static org.apache.kafka.common.config.TopicConfig.MAX_MESSAGE_BYTES_CONFIG;
+
 import io.sitemirror.worker.topic.admin.ConfigRejection;
 import java.time.Duration;
 import java.util.HashMap;
@@ -52,7 +54,11 @@ final class RejectedConfigs {
         if (diagnosis == null || !diagnosis.configs().equals(configs)) {
             diagnosis = new Diagnosis(configs, ConfigRejection.findCause(configs, overriddenNames, validator));
         }
-        Set<String> optionalNames = diagnosis.rejection().optionalNames();
+        // Only the headroom in max.message.bytes is optional, so a second rejection of that config is final.
+        Set<String> optionalNames = diagnosis.rejection().requiredNames().contains(MAX_MESSAGE_BYTES_CONFIG)
+                        && !getOmittedNames(copyName).contains(MAX_MESSAGE_BYTES_CONFIG)
+                ? Set.of(MAX_MESSAGE_BYTES_CONFIG)
+                : diagnosis.rejection().optionalNames();
         if (optionalNames.isEmpty()) {
             diagnoses.put(copyName, diagnosis);
             context.problems()

@@ -30,15 +30,19 @@ import org.slf4j.LoggerFactory;
  * Keeps the catalog's entries of local topics equal to the cluster's topics.
  *
  * <p>A listing comes from any broker and may be stale. Partition counts therefore only increase, and a missing or
- * recreated topic counts only if a later listing confirms it.
+ * recreated topic counts only if a later listing confirms it. Configs are described by name, so changed ones count only
+ * if a later listing still has the same topic ID.
  */
 final class TopicDiscovery {
     private static final Logger LOG = LoggerFactory.getLogger(TopicDiscovery.class);
     private static final long CONFIRMATION_DELAY_NANOS = Duration.ofMillis(900).toNanos();
 
+    private record ConfigChange(Map<String, String> configs, long describedNanos) {}
+
     private final ReconcilerContext context;
     private final TopicConfigCache configCache;
     private Map<Uuid, Long> firstMissNanos = Map.of();
+    private Map<Uuid, ConfigChange> unconfirmedChanges = Map.of();
 
     TopicDiscovery(ReconcilerContext context) {
         this.context = context;
@@ -46,6 +50,7 @@ final class TopicDiscovery {
     }
 
     void applyListing(Map<String, ListedTopic> listing) {
+        long listingNanos = System.nanoTime();
         CatalogState state = context.store().getState();
         Map<String, ListedTopic> topics = new HashMap<>(listing);
         List<Local> deletions = mergeStoredTopics(state, topics);
@@ -59,6 +64,7 @@ final class TopicDiscovery {
             }
         }
         configCache.refreshConfigs(exportableIds);
+        Map<Uuid, ConfigChange> changes = new HashMap<>();
         IdentityHashMap<Map<String, String>, Map<String, String>> exportedConfigs = new IdentityHashMap<>();
         List<CatalogEntry> entries = new ArrayList<>();
         for (ListedTopic topic : topics.values()) {
@@ -68,12 +74,30 @@ final class TopicDiscovery {
             Local stored = state.getLocal(topic.name());
             if (stored != null && stored.topicId().equals(topic.topicId())) {
                 partitionCount = Math.max(partitionCount, stored.partitionCount());
-                configs = configs.isEmpty() ? stored.configs() : configs;
+                configs = selectConfirmedConfigs(stored, configs, listingNanos, changes);
             }
             entries.add(new Local(topic.name(), topic.topicId(), partitionCount, configs));
         }
+        unconfirmedChanges = changes;
         entries.add(new ListingComplete());
         context.store().updateEntries(entries, deletions);
+    }
+
+    /** Returns the configs to store, and adds {@code described} to {@code changes} if it differs from the stored ones. */
+    private Map<String, String> selectConfirmedConfigs(
+            Local stored, Map<String, String> described, long listingNanos, Map<Uuid, ConfigChange> changes) {
+        if (firstMissNanos.containsKey(stored.topicId()) || described.isEmpty() || described.equals(stored.configs())) {
+            return stored.configs();
+        }
+        ConfigChange change = unconfirmedChanges.get(stored.topicId());
+        if (change == null || !change.configs().equals(described)) {
+            change = new ConfigChange(described, System.nanoTime());
+        }
+        changes.put(stored.topicId(), change);
+        // A topic that was never exported has no copied records that other configs could delete.
+        return stored.configs().isEmpty() || listingNanos - change.describedNanos() >= CONFIRMATION_DELAY_NANOS
+                ? described
+                : stored.configs();
     }
 
     /** Puts the stored topics whose absence is unconfirmed into {@code topics}, and returns the deleted ones. */

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -32,10 +33,11 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.errors.InterruptException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges topic lists with the other sites on an event loop. While this worker is the leader, a second thread
- * repeats the reconciliation cycle: list the local topics, then update the copies and the ACLs.
+ * repeats the reconciliation cycle: list the local topics, then update the ACLs, the catalog and the copies.
  */
 public final class TopicManager implements AutoCloseable {
     private static final long MIN_CYCLE_INTERVAL_MS = 1_000;
@@ -55,7 +57,11 @@ public final class TopicManager implements AutoCloseable {
     private final CopyReconciler copyReconciler;
     private final AclReconciler aclReconciler;
     private final List<Cancellable> observers = new ArrayList<>();
-    private volatile Optional<Set<AclBinding>> exportedAcls = Optional.empty();
+    private final RecordSizeSampler recordSizes;
+
+    /** The exports other than topics; null until this worker, as the leader, has tried to read the ACLs. */
+    private volatile @Nullable SiteExports leaderExports;
+
     private long cycleIntervalMs = MIN_CYCLE_INTERVAL_MS;
 
     private TopicManager(
@@ -73,6 +79,7 @@ public final class TopicManager implements AutoCloseable {
         discovery = new TopicDiscovery(context);
         copyReconciler = new CopyReconciler(context, adopter);
         aclReconciler = new AclReconciler(context, admin);
+        recordSizes = new RecordSizeSampler(context);
     }
 
     /** Starts both threads. The results appear in the catalog of every worker's {@link CatalogStore}. */
@@ -112,13 +119,17 @@ public final class TopicManager implements AutoCloseable {
 
     private void publishExports() {
         TopicCatalog catalog = context.store().getCatalog().get();
-        Optional<Set<AclBinding>> acls = exportedAcls;
-        if (catalog.loaded()) {
+        SiteExports exports = leaderExports;
+        if (exports == null) {
+            publisher.publishExports(null);
+        } else if (catalog.loaded()) {
             MirrorConfig config = context.config().get();
             publisher.publishExports(target -> {
                 Map<String, OriginTopic> topics = new HashMap<>(catalog.exportedTopics());
                 topics.keySet().removeIf(name -> !config.hasFlow(context.site(), target, name));
-                return new SiteExports(topics, acls.orElse(Set.of()), acls.isPresent());
+                Map<String, List<Long>> sizes = new HashMap<>(exports.recordSizes());
+                sizes.keySet().retainAll(topics.keySet());
+                return new SiteExports(topics, exports.acls(), exports.aclsListed(), exports.aclsUnfiltered(), sizes);
             });
         }
     }
@@ -140,26 +151,38 @@ public final class TopicManager implements AutoCloseable {
     private void runCycle() {
         waitForNextCycle();
         if (isLeader()) {
-            Map<String, ListedTopic> listing = TopicAdmin.getResult(new TopicLister(eventLoop).listTopics());
-            long partitionCount = listing.values().stream()
-                    .mapToLong(ListedTopic::partitionCount)
-                    .sum();
-            cycleIntervalMs = Math.max(
-                    MIN_CYCLE_INTERVAL_MS, Math.min(MAX_CYCLE_INTERVAL_MS, partitionCount / LISTED_PARTITIONS_PER_MS));
-            discovery.applyListing(listing);
-        }
-        if (isLeader()) {
-            copyReconciler.reconcileCopies(subscriptions.getExports());
-        }
-        Optional<Set<AclBinding>> acls =
-                isLeader() && context.config().get().replication().syncAcls()
-                        ? aclReconciler.reconcileAcls(subscriptions.getExports())
-                        : Optional.empty();
-        if (!acls.equals(exportedAcls)) {
-            exportedAcls = acls;
-            eventLoop.execute(this::publishExports);
+            reconcileSite();
+        } else {
+            setLeaderExports(null);
         }
         context.problems().finishCycle();
+    }
+
+    private void reconcileSite() {
+        Map<String, ListedTopic> listing = TopicAdmin.getResult(new TopicLister(eventLoop).listTopics());
+        long partitionCount =
+                listing.values().stream().mapToLong(ListedTopic::partitionCount).sum();
+        cycleIntervalMs = Math.max(
+                MIN_CYCLE_INTERVAL_MS, Math.min(MAX_CYCLE_INTERVAL_MS, partitionCount / LISTED_PARTITIONS_PER_MS));
+        Map<String, SiteExports> exports = subscriptions.getExports();
+        // ACLs come first, so that a topic is neither exported nor copied before its denials.
+        Optional<Set<AclBinding>> acls = context.config().get().replication().syncAcls()
+                ? aclReconciler.reconcileAcls(exports)
+                : Optional.empty();
+        setLeaderExports(new SiteExports(
+                Map.of(), acls.orElse(Set.of()), acls.isPresent(), acls.isPresent(), recordSizes.getSizes()));
+        discovery.applyListing(listing);
+        if (isLeader()) {
+            copyReconciler.reconcileCopies(exports);
+            recordSizes.refreshSizes(context.store().getCatalog().get().exportedTopics());
+        }
+    }
+
+    private void setLeaderExports(@Nullable SiteExports exports) {
+        if (!Objects.equals(exports, leaderExports)) {
+            leaderExports = exports;
+            eventLoop.execute(this::publishExports);
+        }
     }
 
     private void waitForNextCycle() {

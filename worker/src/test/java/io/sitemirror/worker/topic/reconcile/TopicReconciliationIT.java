@@ -24,6 +24,7 @@ import io.sitemirror.worker.topic.catalog.CatalogLog;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,9 +85,9 @@ class TopicReconciliationIT {
                         "message.timestamp.type",
                         "CreateTime",
                         "message.timestamp.after.max.ms",
-                        Long.toString(Long.MAX_VALUE),
+                        Long.toString(Long.MAX_VALUE - 1),
                         "message.timestamp.before.max.ms",
-                        Long.toString(Long.MAX_VALUE))));
+                        Long.toString(Long.MAX_VALUE - 1))));
     }
 
     @Test
@@ -155,16 +156,37 @@ class TopicReconciliationIT {
 
     @Test
     void scalesTheSizeLimitByTheMeasuredGrowthOfRecords() {
-        exportTopic("sized", 1, Map.of("retention.bytes", "100000000", "segment.bytes", "2000000"));
-        waitForConfigs("north.sized", Map.of("retention.bytes", Long.toString(104_000_000 * 8 + 49)));
+        Map<String, OriginTopic> topics =
+                exportTopic("sized", 1, Map.of("retention.bytes", "100000000", "segment.bytes", "2000000"));
+        waitForSizeLimit("north.sized", 104_000_000L * 8);
 
         harbor.produceRecord("north.sized", OriginHeader.KEY, getOriginId("sized"), 500_000);
         harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
-        waitForConfigs("north.sized", Map.of("retention.bytes", Long.toString(104_000_000 * 9 / 8 + (256 << 20) + 49)));
+        harbor.exports.put(
+                "north", new SiteExports(topics, Set.of(), false, false, Map.of("sized", List.of(500_000L))));
+        waitForSizeLimit("north.sized", 104_000_000L * 9 / 8);
 
-        // The smallest records can replace so small a log between two measurements.
+        // The origin's batches compress 20 times better.
+        harbor.exports.put("north", new SiteExports(topics, Set.of(), false, false, Map.of("sized", List.of(25_000L))));
+        waitForSizeLimit("north.sized", 104_000_000L * 32);
+
+        // The factor stays while the origin's record sizes are unknown.
+        harbor.replaceLeader();
         exportTopic("sized", 1, Map.of("retention.bytes", "10000000", "segment.bytes", "2000000"));
-        waitForConfigs("north.sized", Map.of("retention.bytes", Long.toString(14_000_000 * 8 + 49)));
+        waitForSizeLimit("north.sized", 14_000_000L * 32);
+    }
+
+    private void waitForSizeLimit(String name, long scaledSize) {
+        waitForConfigs(name, Map.of("retention.bytes", Long.toString(scaledSize + (256 << 20) + 49)));
+    }
+
+    @Test
+    void createsACopyWithoutHeadroomIfAPolicyLimitsTheBatchSize() {
+        exportTopic("policy-capped", 1, Map.of("max.message.bytes", "8388608", "segment.bytes", "20000000"));
+        assertThat(waitForCopy("north.policy-capped", 1).maxMessageBytes()).isEqualTo(8 << 20);
+
+        exportTopic("policy-exceeded", 1, Map.of("max.message.bytes", "8388609"));
+        waitForProblem("north.policy-exceeded", "required config {max.message.bytes=8388609}");
     }
 
     @Test
@@ -427,6 +449,61 @@ class TopicReconciliationIT {
         harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
                 .isEmpty());
         assertThat(describeAcls("User:app")).containsExactly(localAcl);
+    }
+
+    @Test
+    void keepsTheAclsOfACopyWhoseOriginIsNoLongerExported() {
+        AclBinding denial = createAcl(TOPIC, "payroll", "analyst", DENY, AclOperation.READ);
+        AclBinding grant = createAcl(TOPIC, "payroll", "analyst", ALLOW, AclOperation.DESCRIBE);
+        AclBinding importedDenial = createAcl(TOPIC, "north.payroll", "analyst", DENY, AclOperation.READ);
+        AclBinding importedGrant = createAcl(TOPIC, "north.payroll", "analyst", ALLOW, AclOperation.DESCRIBE);
+        Map<String, OriginTopic> topics = exportTopic("payroll", 1, Map.of());
+        waitForCopy("north.payroll", 1);
+        harbor.exports.put("north", new SiteExports(topics, Set.of(denial, grant), true));
+        waitForAcls("User:analyst", importedDenial, importedGrant);
+
+        // Each group ACL shows that the list with it has been applied.
+        AclBinding firstMarker = createAcl(GROUP, "first", "analyst", ALLOW, AclOperation.READ);
+        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(denial, grant, firstMarker), true));
+        waitForAcls("User:analyst", importedDenial, importedGrant, firstMarker);
+
+        AclBinding secondMarker = createAcl(GROUP, "second", "analyst", ALLOW, AclOperation.READ);
+        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(), true, false, Map.of()));
+        waitForAcls("User:analyst", importedDenial);
+        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(secondMarker), true, false, Map.of()));
+        waitForAcls("User:analyst", importedDenial, secondMarker);
+
+        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(), true));
+        waitForAcls("User:analyst");
+    }
+
+    @Test
+    void exportsTheDenialOfATopicThatDoesNotExist() {
+        AclBinding denial = createAcl(TOPIC, "deleted", "auditor", DENY, AclOperation.READ);
+        storeAcl(denial);
+        harbor.runCyclesUntil(() -> assertThat(harbor.exportedAcls).contains(denial));
+    }
+
+    @Test
+    void neverExportsTheConfigsOfARecreatedTopicUnderItsFormerId() {
+        Uuid formerId = harbor.createTopic("replaced", 1);
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("replaced"));
+        harbor.deleteTopic("replaced");
+        Uuid topicId = harbor.createTopic("replaced", 1);
+        harbor.setConfigs("replaced", Map.of("retention.ms", "10000"));
+
+        Map<Uuid, String> retentionByTopicId = new HashMap<>();
+        harbor.runCyclesUntil(() -> {
+            OriginTopic topic = harbor.getCatalog().exportedTopics().get("replaced");
+            retentionByTopicId.put(topic.topicId(), topic.configs().get("retention.ms"));
+            assertThat(topic.topicId()).isEqualTo(topicId);
+        });
+        assertThat(retentionByTopicId).isEqualTo(Map.of(formerId, "604800000", topicId, "10000"));
+    }
+
+    private void waitForAcls(String principal, AclBinding... expectedAcls) {
+        harbor.runCyclesUntil(() -> assertThat(describeAcls(principal)).containsExactlyInAnyOrder(expectedAcls));
     }
 
     @Test

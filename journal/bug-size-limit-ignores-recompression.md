@@ -1,0 +1,13 @@
+# A copy's size limit ignored recompression
+
+**Found by.** The independent test of records. A copy deleted 141 of the 400 similar 520 KB documents that its origin retained.
+
+**Cause.** The growth factor modelled only the origin header and ended at 8. Large origin batches can compress far better than the copy's batches of 1 MB.
+
+**Fix.** The origin exports its stored bytes per offset, and the factor covers the highest ratio among partitions. One mean per topic was rejected, because partitions with different record sizes distort it. While the origin's sizes are unknown the factor does not fall. The 256 MiB for unmeasured growth now also apply above the factor 8.
+
+**Remaining.** A burst that outgrows those 256 MiB before both sites have measured it. Trimming an unlimited copy by `DeleteRecords` would close that, but needs an ACL that deployments lack.
+
+**Test.** `TopicReconciliationIT.scalesTheSizeLimitByTheMeasuredGrowthOfRecords`; `CopyConfigsTest.recognizesTheSizeLimitThatThePreviousReleaseDerived` for the upgrade.
+
+**Cost.** Up to 256 MiB more per size-limited partition, and one `DescribeLogDirs` per broker every 30 s at the origin.

@@ -1,0 +1,57 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import io.sitemirror.worker.topic.OriginTopic;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ApiException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Periodically measures the stored bytes per offset of local topics whose origin has {@code retention.bytes}. */
+final class RecordSizeSampler {
+    private static final Logger LOG = LoggerFactory.getLogger(RecordSizeSampler.class);
+    private static final long MEASUREMENT_INTERVAL_NANOS =
+            Duration.ofSeconds(30).toNanos();
+
+    private final ReconcilerContext context;
+    private Map<String, List<Long>> sizes = Map.of();
+    private long nextMeasurementNanos;
+
+    RecordSizeSampler(ReconcilerContext context) {
+        this.context = context;
+        nextMeasurementNanos = context.nanoClock().getAsLong();
+    }
+
+    /** Measures the topics if that is due. {@code origins} is keyed by local topic name. */
+    void refreshSizes(Map<String, OriginTopic> origins) {
+        long nowNanos = context.nanoClock().getAsLong();
+        if (nowNanos - nextMeasurementNanos < 0) {
+            return;
+        }
+        Set<String> names = origins.entrySet().stream()
+                .filter(entry -> !entry.getValue()
+                        .configs()
+                        .getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "-1")
+                        .startsWith("-"))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+        sizes = Map.of();
+        if (!names.isEmpty()) {
+            nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
+            try {
+                sizes = context.admin().measureRecordSizes(names);
+            } catch (ApiException e) {
+                LOG.warn("Cannot read log sizes, so retention.bytes of copies is not lowered: {}", e.toString());
+            }
+        }
+    }
+
+    /** Returns the last result of {@code TopicAdmin.measureRecordSizes}. */
+    Map<String, List<Long>> getSizes() {
+        return sizes;
+    }
+}
