@@ -1,6 +1,7 @@
 package io.sitemirror.client;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
@@ -54,21 +55,36 @@ final class BrokerGroupState implements GroupState {
 
     @Override
     public long findRecordOffset(TopicPartition partition, long offset) {
+        return readRecords(partition, offset, offset, new ArrayList<>());
+    }
+
+    @Override
+    public List<OriginHeader> readHeaders(TopicPartition partition, long startOffset, long endOffset) {
+        List<OriginHeader> headers = new ArrayList<>();
+        readRecords(partition, startOffset, endOffset, headers);
+        return headers;
+    }
+
+    /** Adds the origin headers below {@code endOffset} to {@code headers}, and returns the next record's offset. */
+    private long readRecords(TopicPartition partition, long startOffset, long endOffset, List<OriginHeader> headers) {
         if (probeConsumer == null) {
             Map<String, Object> probeProperties = new HashMap<>(properties);
             probeProperties.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, clientId) -> clientId + "-probe");
             probeConsumer = PositionLookup.createConsumer(probeProperties);
         }
         probeConsumer.assign(List.of(partition));
-        probeConsumer.seek(partition, offset);
+        probeConsumer.seek(partition, startOffset);
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (deadlineNanos - System.nanoTime() > 0) {
-            ConsumerRecords<byte[], byte[]> records = probeConsumer.poll(POLL_TIMEOUT);
-            if (!records.isEmpty()) {
-                return records.iterator().next().offset();
+            for (ConsumerRecord<byte[], byte[]> record : probeConsumer.poll(POLL_TIMEOUT)) {
+                if (record.offset() >= endOffset) {
+                    return record.offset();
+                }
+                OriginHeader.find(record.headers().toArray()).ifPresent(headers::add);
             }
         }
-        throw new TimeoutException("Read no record of " + partition + " from offset " + offset + " within " + TIMEOUT);
+        throw new TimeoutException(
+                "Read no record of " + partition + " from offset " + endOffset + " within " + TIMEOUT);
     }
 
     @Override

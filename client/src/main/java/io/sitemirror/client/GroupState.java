@@ -1,5 +1,6 @@
 package io.sitemirror.client;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -13,6 +14,9 @@ interface GroupState extends AutoCloseable {
 
     /** Returns the offset of the first retained record at or after {@code offset}, which must exist. */
     long findRecordOffset(TopicPartition partition, long offset);
+
+    /** Returns the origin headers from {@code startOffset} up to the record at {@code endOffset}, which must exist. */
+    List<OriginHeader> readHeaders(TopicPartition partition, long startOffset, long endOffset);
 
     /** Returns the origin offset below which the group is replaying records on purpose, or 0. */
     long readReplayEnd(TopicPartition partition);

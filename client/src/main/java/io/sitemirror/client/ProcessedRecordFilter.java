@@ -1,6 +1,7 @@
 package io.sitemirror.client;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,17 +24,28 @@ import org.slf4j.LoggerFactory;
  * continue. Dropping starts only if the consumer resumes at its group's commit, and that commit is the clamped position
  * or a consumer's progress from it. Any other start below the unclamped position is a rewind. A rewind is stored before
  * its first record is delivered, so that the partition's next consumer does not resume dropping.
+ *
+ * <p>Copied records are in origin order. A header that is not was forwarded by an application, and ends the dropping.
  */
 final class ProcessedRecordFilter implements AutoCloseable {
     static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
     static final Duration FAILURE_BACKOFF = Duration.ofSeconds(60);
 
+    /** The offsets before the first dropped record in which the last copied one is searched. */
+    private static final int LOOKBACK_OFFSET_COUNT = 200;
+
+    private static final Comparator<OriginHeader> ORIGIN_ORDER =
+            Comparator.comparingInt(OriginHeader::leaderEpoch).thenComparingLong(OriginHeader::offset);
     private static final Logger LOG = LoggerFactory.getLogger(ProcessedRecordFilter.class);
 
     private static final class PartitionState {
         long nextOffset = -1;
         boolean dropping;
         long replayCheckDeadlineNanos;
+
+        /** While dropping, the highest header of the position's topic before {@link #nextOffset}. */
+        @Nullable
+        OriginHeader lastHeader;
         /** A failure prevented the evaluation of a jump, which therefore counts as a rewind. */
         boolean rewindPending;
     }
@@ -69,7 +83,7 @@ final class ProcessedRecordFilter implements AutoCloseable {
         state.nextOffset = records.get(records.size() - 1).offset() + 1;
         ClampedPosition position = state.dropping ? clampedPositions.get(partition) : null;
         int count = 0;
-        while (position != null && count < records.size() && isProcessed(records.get(count), position)) {
+        while (position != null && count < records.size() && tryDropRecord(state, records.get(count), position)) {
             count++;
         }
         state.dropping = count == records.size();
@@ -161,6 +175,7 @@ final class ProcessedRecordFilter implements AutoCloseable {
             long replayEnd = group.readReplayEnd(partition);
             // Without permission for this write, earlier consumers could not have stored their rewinds either.
             group.writeReplayEnd(partition, replayEnd);
+            state.lastHeader = originOffset < replayEnd ? null : findLastHeader(partition, position, first.offset());
             return originOffset >= replayEnd;
         }
         group.writeReplayEnd(partition, position.unclamped().offset());
@@ -197,13 +212,27 @@ final class ProcessedRecordFilter implements AutoCloseable {
                 || (offset < recordOffset && group.findRecordOffset(partition, offset) >= recordOffset);
     }
 
-    private static boolean isProcessed(ConsumerRecord<?, ?> record, ClampedPosition position) {
-        return findHeader(record)
-                .filter(header -> header.isBefore(position.unclamped()))
-                .isPresent();
+    private @Nullable OriginHeader findLastHeader(TopicPartition partition, ClampedPosition position, long endOffset) {
+        return group.readHeaders(partition, Math.max(0, endOffset - LOOKBACK_OFFSET_COUNT), endOffset).stream()
+                .filter(header -> header.topicId().equals(position.unclamped().topicId()))
+                .max(ORIGIN_ORDER)
+                .orElse(null);
+    }
+
+    private static boolean tryDropRecord(PartitionState state, ConsumerRecord<?, ?> record, ClampedPosition position) {
+        OriginHeader header = findHeader(record).orElse(null);
+        if (header == null
+                || !header.isBefore(position.unclamped())
+                || (state.lastHeader != null && ORIGIN_ORDER.compare(header, state.lastHeader) <= 0)) {
+            return false;
+        }
+        state.lastHeader = header;
+        return true;
     }
 
     private static Optional<OriginHeader> findHeader(ConsumerRecord<?, ?> record) {
-        return OriginHeader.find(record.headers().toArray());
+        // Deserializers and earlier interceptors may have appended headers.
+        return Optional.ofNullable(record.headers().lastHeader(OriginHeader.KEY))
+                .flatMap(header -> OriginHeader.find(new Header[] {header}));
     }
 }

@@ -116,6 +116,38 @@ class ProcessedRecordFilterTest {
         assertThat(countDropped(20, 100)).isEqualTo(20);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {20, 21, 40})
+    void deliversARepublishedRecordWithAForwardedHeader(long offset) {
+        putRecord(offset, new OriginHeader(TOPIC_ID, 5, ORIGIN_BASE_OFFSET + offset - 1));
+
+        assertThat(countDropped(20, 40) + countDropped(40, 100)).isEqualTo(offset - 20);
+    }
+
+    @Test
+    void deliversARepublishedRecordThatFollowsAnother() {
+        putRecord(19, new OriginHeader(TOPIC_ID, 5, ORIGIN_BASE_OFFSET + 3));
+        putRecord(20, new OriginHeader(TOPIC_ID, 5, ORIGIN_BASE_OFFSET + 4));
+
+        assertThat(countDropped(20, 100)).isZero();
+    }
+
+    @Test
+    void dropsRecordsToWhichADeserializerAppendedAHeader() {
+        log.get(30L).headers().add("exception", new byte[1]);
+
+        assertThat(countDropped(20, 100)).isEqualTo(60);
+    }
+
+    @Test
+    void dropsProcessedRecordsThatFollowALostTail() {
+        for (long offset = 0; offset < 20; offset++) {
+            putRecord(offset, new OriginHeader(TOPIC_ID, 4, ORIGIN_BASE_OFFSET + offset + 10));
+        }
+
+        assertThat(countDropped(20, 100)).isEqualTo(60);
+    }
+
     @Test
     void deliversDuringAFailureAndStoresThePossibleRewindAfterIt() {
         unavailable = true;
@@ -240,6 +272,13 @@ class ProcessedRecordFilterTest {
         @Override
         public long findRecordOffset(TopicPartition partition, long offset) {
             return log.ceilingKey(offset);
+        }
+
+        @Override
+        public List<OriginHeader> readHeaders(TopicPartition partition, long startOffset, long endOffset) {
+            return log.subMap(startOffset, endOffset).values().stream()
+                    .flatMap(record -> OriginHeader.find(record.headers().toArray()).stream())
+                    .toList();
         }
 
         @Override
