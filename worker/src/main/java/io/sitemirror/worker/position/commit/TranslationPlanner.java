@@ -166,7 +166,9 @@ public final class TranslationPlanner {
     public void confirmWrite(Write write) {
         if (write.position().isImported()
                 && write.position().getCommittedOffset() == write.local().offset()) {
-            write.position().confirmCheckpoints();
+            write.position()
+                    .confirmCheckpoints(write.local().kind() == LocalPosition.Kind.EXACT
+                            && write.checkpoint().version().kind() == CheckpointVersion.Kind.COMMIT);
             state.setLineage(write.position(), write.lineage());
             state.setUnclamped(write.position(), write.getUnclamped());
         }
@@ -192,7 +194,7 @@ public final class TranslationPlanner {
         }
         MergeResult merge = position.mergeVersions();
         boolean isAbsent = position.getCommittedOffset() == PositionState.NO_OFFSET;
-        if (merge.getKind() == CheckpointVersion.Kind.RETIRED && !isAbsent && activity.isActive(position)) {
+        if (hasLostSource(position, merge) && !isAbsent && activity.isActive(position)) {
             state.adoptCommittedOffset(position);
             merge = position.mergeVersions();
         }
@@ -232,6 +234,12 @@ public final class TranslationPlanner {
             summary.setState(position, TranslationState.PENDING, source, merge);
         }
         return null;
+    }
+
+    /** Returns whether the translated commit is retired. A seed may have replaced it before that was exported. */
+    private boolean hasLostSource(PositionState position, MergeResult merge) {
+        return merge.getKind() == CheckpointVersion.Kind.RETIRED
+                || (merge.getKind() == CheckpointVersion.Kind.SEED && position.hasExactTranslation());
     }
 
     /** Where the group has run, its reset policy decides about a partition that it could have committed and did not. */

@@ -43,9 +43,15 @@ final class TranslationSelector {
         String site = state.getScope().site();
         List<Checkpoint> candidates = new ArrayList<>(2);
         for (CheckpointVersion version : merge.getCandidates(site)) {
-            boolean preferred = position.hasOwnCommit() && version.site().equals(site);
-            candidates.add(
-                    preferred ? 0 : candidates.size(), Objects.requireNonNull(position.findCheckpoint(version.site())));
+            candidates.add(Objects.requireNonNull(position.findCheckpoint(version.site())));
+        }
+        // Of equal checkpoints, the first remains. That is the local one, unless the group has since run at another
+        // site.
+        Checkpoint own = position.hasOwnCommit() && candidates.size() > 1 ? position.findCheckpoint(site) : null;
+        if (own != null && candidates.remove(own)) {
+            boolean continued =
+                    candidates.stream().anyMatch(other -> other.version().continuesRun(own.version()));
+            candidates.add(continued ? candidates.size() : 0, own);
         }
         for (int index = candidates.size() - 1; index >= 0 && takesFurthest(merge); index--) {
             for (int otherIndex = 0; otherIndex < candidates.size(); otherIndex++) {

@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 public final class OffsetsTail {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetsTail.class);
 
+    /** KafkaJS resets a group to the log start by committing this value of the ListOffsets API. */
+    private static final long EARLIEST_OFFSET = -2;
+
     /** {@code timestampMs} is the record's timestamp, and {@code timeMs} is when the commit counts as activity. */
     private record LoggedCommit(GroupRecord.OffsetCommit commit, long recordOffset, long timestampMs, long timeMs) {}
 
@@ -125,15 +128,10 @@ public final class OffsetsTail {
         }
         Set<String> previousTopics = group.getSubscribedTopics();
         group.leaderEpoch = leaderEpoch;
+        boolean presumedDead = group.positions.values().stream().anyMatch(PositionState::isDisplaced);
         state.applySubscription(group, change.key(), change.subscription());
         if (group.getSubscribedTopics().isEmpty()) {
-            // The recent commits were those of members that have left, not of a consumer that uses assign().
-            group.positions.values().stream()
-                    .filter(position -> previousTopics.contains(position.partition.topic()))
-                    .forEach(position -> {
-                        position.getHistory().recordDeparture();
-                        state.requestStore(position);
-                    });
+            commitApplier.applyDeparture(group, previousTopics, presumedDead);
         }
     }
 
@@ -178,6 +176,9 @@ public final class OffsetsTail {
             return;
         }
         GroupRecord.OffsetCommit commit = logged.commit();
+        if (commit.offset() == EARLIEST_OFFSET) {
+            commit = new GroupRecord.OffsetCommit(commit.group(), commit.partition(), 0, -1, commit.metadata());
+        }
         if (commit.offset() < 0) {
             // Clients read a negative offset as no offset.
             removeOffset(position, effectiveOffset);

@@ -13,6 +13,7 @@ import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a start position to partitions that a group may read but has not committed, where it would start at the end. */
 final class Seeder {
@@ -65,8 +67,12 @@ final class Seeder {
         }
         Map<String, List<String>> topicsByPattern = new HashMap<>();
         for (GroupState group : ShardState.drainQueue(state.groupsToSeed)) {
+            boolean hasCommit = group.hasCommit();
+            if (!hasCommit) {
+                retireSeeds(group);
+            }
             // A group that never commits chooses its start at every restart, and does so at another site too.
-            Map<TopicPartition, Reason> seeds = group.included && group.hasCommit()
+            Map<TopicPartition, Reason> seeds = group.included && hasCommit
                     ? findSeeds(
                             group, findTopics(group, previousPartitionCounts, topicsByPattern), previousPartitionCounts)
                     : Map.of();
@@ -84,6 +90,17 @@ final class Seeder {
             }
             onSeeded.accept(group);
         }
+    }
+
+    /** The seeds of a deleted group would be committed again wherever it is deleted next. */
+    private void retireSeeds(GroupState group) {
+        if (group.positions.values().stream().anyMatch(position -> position.hasCheckpoints() && isRetired(position))) {
+            group.positions.values().forEach(state::retireLocalCheckpoint);
+        }
+    }
+
+    private static boolean isRetired(PositionState position) {
+        return position.mergeVersions().getKind() == CheckpointVersion.Kind.RETIRED;
     }
 
     private Map<String, Reason> findTopics(
@@ -106,6 +123,11 @@ final class Seeder {
                 if (position.hasOwnCommit()) {
                     ownTopics.add(topic);
                 }
+            } else if (merge.getKind() == CheckpointVersion.Kind.RETIRED
+                    && position.hasCheckpoints()
+                    && previousPartitionCounts.getOrDefault(topic, -1) == 0) {
+                // The offset was deleted with a topic that has now been recreated.
+                topics.put(topic, Reason.INFERRED);
             }
         }
         if (patterns.isEmpty()) {
@@ -120,9 +142,10 @@ final class Seeder {
             if (topic != null
                     && (previousCount > 0 ? previousCount : topic.partitionCount()) - commitCount
                             <= Math.max(commitCount, MIN_SEED_LIMIT)) {
-                topics.put(name, ownTopics.contains(name) ? Reason.ASSIGNED : Reason.INFERRED);
+                topics.put(name, Reason.INFERRED);
             }
         });
+        ownTopics.forEach(name -> topics.replace(name, Reason.ASSIGNED));
         group.getTopicsToSeed().forEach(name -> topics.put(name, Reason.SUBSCRIBED));
         for (String name : List.copyOf(topics.keySet())) {
             // A classic consumer does not reveal its pattern, which is presumed to match a further origin of its topic.
@@ -204,10 +227,20 @@ final class Seeder {
                 if (position == null || needsSeed(position, reason, index >= firstNewIndex)) {
                     seeds.put(
                             partition,
-                            (index >= firstNewIndex || (restored && position == null)) ? Reason.INFERRED : reason);
+                            (index >= firstNewIndex || (restored && position == null && !group.wasUnmirrored(name)))
+                                    ? Reason.INFERRED
+                                    : reason);
                 }
             }
         });
+        if (group.takeReused()) {
+            // The other sites still hold the offsets of the former group with this ID.
+            group.positions.values().stream()
+                    .filter(position -> state.getScope().includesPartition(position.partition)
+                            && position.getCommittedOffset() == PositionState.NO_OFFSET
+                            && isRetired(position))
+                    .forEach(position -> seeds.put(position.partition, Reason.ASSIGNED));
+        }
         return seeds;
     }
 
@@ -228,8 +261,15 @@ final class Seeder {
         }
         Uuid topicId = Objects.requireNonNull(state.getScope().topics().get(partition.topic()))
                 .originId();
+        Checkpoint former = reason == Reason.INFERRED ? findLowestWinner(position) : null;
         CheckpointVersion version = state.createSeedVersion(position, reason == Reason.INFERRED);
-        if (reason != Reason.INFERRED
+        if (former != null) {
+            // The topic was recreated. This position precedes the new records, and the unread ones that copies still
+            // hold.
+            state.setLocalCheckpoint(
+                    position,
+                    former.withVersion(version.withDetails(former.version().details())));
+        } else if (reason != Reason.INFERRED
                 && position.isSubscribed()
                 && state.getScope().startsAtLatest(group.name)) {
             state.addLogEndSeed(position, version);
@@ -238,5 +278,15 @@ final class Seeder {
                     position,
                     new Checkpoint(version, new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0), ""));
         }
+    }
+
+    private static @Nullable Checkpoint findLowestWinner(PositionState position) {
+        MergeResult merge = position.mergeVersions();
+        return position.getCheckpoints().stream()
+                .filter(checkpoint -> merge.includesSite(checkpoint.getSite()))
+                .min(Comparator.comparing(
+                                (Checkpoint checkpoint) -> checkpoint.version().passive())
+                        .thenComparingLong(checkpoint -> checkpoint.position().offset()))
+                .orElse(null);
     }
 }

@@ -125,6 +125,11 @@ public record CheckpointVersion(
         return lineage.rewinds().getCounter(site) == getRun();
     }
 
+    /** Returns whether the group came to this version's site after the run of {@code other} had begun, and has not left. */
+    public boolean continuesRun(CheckpointVersion other) {
+        return !passive && runs.getCounter(other.site) >= other.getRun();
+    }
+
     public boolean declaresConflict() {
         return legacyOverrideCount == null ? !conflictSites.isEmpty() : legacyOverrideCount >= CONFLICT_OVERRIDE_COUNT;
     }

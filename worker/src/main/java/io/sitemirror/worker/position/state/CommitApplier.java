@@ -44,12 +44,18 @@ public final class CommitApplier {
             position.clearDisplacement();
         }
         boolean historyChanged = history.isChangedBy(commit);
-        boolean running = position.isSubscribed() || history.isRunningAt(timestampMs);
-        // A reset to a higher offset is a rewind too, if the translation that it replaces was clamped or stale.
-        boolean reset = commit.leaderEpoch() < 0
+        boolean resemblesReset = commit.leaderEpoch() < 0
                 && !transactional
-                && (!running || (!position.isSubscribed() && history.hasLeaderEpoch()))
+                && !position.isSubscribed()
                 && commit.offset() != position.getCommittedOffset();
+        // The group's consumers commit leader epochs or subscribe, so that this commit is not theirs.
+        boolean explicitReset = resemblesReset
+                && (history.hasLeaderEpoch() || (!history.isRunningAt(timestampMs) && wasCommittedByMember(position)));
+        boolean reset = explicitReset
+                || (resemblesReset && !history.isRunningAt(timestampMs) && mayBeBehindOtherSite(position));
+        if (explicitReset) {
+            history.clearDisregardedTranslations();
+        }
         boolean disregarded = recordHistory(position, commit, timestampMs, timeMs);
         if (commit.offset() == position.getCommittedOffset() && !isRepetitionExported(position, commit)) {
             if (historyChanged || isActivityStored(position)) {
@@ -61,9 +67,10 @@ public final class CommitApplier {
         if (absent) {
             state.groupsToSeed.add(position.group);
         }
+        boolean foreign = isForeignTranslation(position, commit);
         // An absent offset that has a lineage was compacted, possibly together with an unread rewind.
-        boolean rewind = (absent || reset || commit.offset() < position.getCommittedOffset()) && !isUnadopted(position);
-        CheckpointVersion version = assignVersion(position, own, rewind, disregarded, timestampMs);
+        boolean rewind = (absent || reset || commit.offset() < position.getCommittedOffset()) && !foreign;
+        CheckpointVersion version = assignVersion(position, own, rewind, disregarded, foreign, timestampMs);
         CommitDetails details = version.details();
         List<String> patterns = position.group.getTopicsToSeed().contains(position.partition.topic())
                 ? position.group.getPatterns()
@@ -78,6 +85,48 @@ public final class CommitApplier {
                 new PositionState.LocalCommit(version, commit.offset(), commit.leaderEpoch(), metadata, timestampMs),
                 rewind);
         state.setCommittedOffset(position, commit.offset(), commit.metadata(), false);
+    }
+
+    /**
+     * Applies the departure of the last member, which subscribed to {@code topics}. Many clients never commit an idle
+     * partition. Its translation becomes this site's commit, so that it expires or is deleted where the group last ran.
+     *
+     * @param presumedDead whether translations have replaced the members' commits
+     */
+    public void applyDeparture(GroupState group, Set<String> topics, boolean presumedDead) {
+        List<PositionState> positions = group.positions.values().stream()
+                .filter(position -> topics.contains(position.partition.topic()))
+                .toList();
+        boolean hasCommitted = !presumedDead
+                && positions.stream()
+                        .anyMatch(position ->
+                                position.hasOwnCommit() && position.getHistory().getTimeMs() != 0);
+        for (PositionState position : positions) {
+            // The recent commits were those of members that have left, not of a consumer that uses assign().
+            position.getHistory().recordDeparture();
+            position.clearConflictEvidence();
+            state.requestStore(position);
+            if (hasCommitted) {
+                continueIdleTranslation(position);
+            }
+        }
+    }
+
+    private void continueIdleTranslation(PositionState position) {
+        Lineage lineage = position.getLineage();
+        MergeResult merge = position.mergeVersions();
+        if (position.hasExactTranslation()
+                && lineage != null
+                && merge.getKind() == CheckpointVersion.Kind.COMMIT
+                && !merge.isIndependent()) {
+            state.withholdExport(position);
+            CheckpointVersion version = CheckpointVersion.startRun(
+                    position.getVersions(), state.getScope().site(), lineage, state.getCurrentTimeMillis());
+            state.exportCommittedOffset(
+                    position,
+                    state.internVersion(
+                            version.withDetails(new CommitDetails(position.group.getPatterns(), true, null))));
+        }
     }
 
     /**
@@ -107,7 +156,11 @@ public final class CommitApplier {
                 history.recordDeparture();
             }
         }
+        boolean arrives = position.isImported() && offset != position.getCommittedOffset();
         history.recordCommit(commit, timestampMs, timeMs, position.isSubscribed());
+        if (arrives) {
+            history.recordReplacedTranslation();
+        }
         return conflict;
     }
 
@@ -116,6 +169,7 @@ public final class CommitApplier {
             @Nullable CheckpointVersion own,
             boolean rewind,
             boolean disregarded,
+            boolean foreign,
             long timestampMs) {
         String site = state.getScope().site();
         List<CheckpointVersion> known = position.getVersions();
@@ -133,7 +187,7 @@ public final class CommitApplier {
             return CheckpointVersion.createAfter(known, site, Set.of(), timestampMs);
         }
         if (lineage == null) {
-            return startLineage(position, merge, timestampMs);
+            return startLineage(position, merge, foreign, timestampMs);
         }
         if (disregarded
                 && merge.winners().stream().anyMatch(winner -> !winner.site().equals(site))) {
@@ -158,13 +212,20 @@ public final class CommitApplier {
                 : CheckpointVersion.startRun(known, site, lineage, timestampMs);
     }
 
-    private CheckpointVersion startLineage(PositionState position, MergeResult merge, long timestampMs) {
+    private CheckpointVersion startLineage(
+            PositionState position, MergeResult merge, boolean foreign, long timestampMs) {
         String site = state.getScope().site();
         List<CheckpointVersion> known = position.getVersions();
-        // Before an adoption, the commit may be another replicator's translation, which continues any lineage.
-        long startId = isUnadopted(position) ? 0 : (timestampMs << Short.SIZE) | (char) site.hashCode();
+        if (merge.getKind() == CheckpointVersion.Kind.RETIRED
+                && position.group.positions.values().stream().noneMatch(PositionState::hasOwnCommit)) {
+            position.group.markReused();
+        }
+        // Another replicator's translation continues any lineage.
+        long startId = foreign ? 0 : (timestampMs << Short.SIZE) | (char) site.hashCode();
         return merge.getKind() == CheckpointVersion.Kind.COMMIT
-                        || known.stream().allMatch(version -> version.kind() == CheckpointVersion.Kind.SEED)
+                        || known.stream()
+                                .allMatch(version -> version.kind() == CheckpointVersion.Kind.SEED
+                                        && Lineage.ROOT.includes(version.lineage()))
                 ? CheckpointVersion.startRun(known, site, new Lineage(startId, VersionVector.EMPTY), timestampMs)
                 : CheckpointVersion.createRewind(
                         known,
@@ -194,9 +255,26 @@ public final class CommitApplier {
         }
         position.group.setOverriddenRewind(new GroupState.OverriddenRewind(
                 position.partition, merge.winners().get(0).site(), nowMs));
+        overrideIdlePositions(position, nowMs - maxOverlapMs / 2);
         state.groupsToSeed.add(position.group);
         return CheckpointVersion.createAfter(
                 position.getVersions(), state.getScope().site(), Set.of(), timestampMs);
+    }
+
+    /** Extends the override in {@code advanced} to the group's other rewinds that arrived before {@code maxArrivalMs}. */
+    private void overrideIdlePositions(PositionState advanced, long maxArrivalMs) {
+        long nowMs = state.getCurrentTimeMillis();
+        for (PositionState position : advanced.group.positions.values()) {
+            MergeResult merge = position.mergeVersions();
+            if (!position.equals(advanced)
+                    && position.getCommittedOffset() != PositionState.NO_OFFSET
+                    && position.hasConsumer(nowMs)
+                    && !merge.isIndependent()
+                    && position.lacksRewind(CheckpointVersion.joinLineages(merge.winners()))
+                    && position.getOrCreateOverlap(nowMs).getRemoteChangeMs() <= maxArrivalMs) {
+                state.adoptCommittedOffset(position);
+            }
+        }
     }
 
     private CheckpointVersion declareConflict(PositionState position, Collection<String> otherSites, long timestampMs) {
@@ -206,8 +284,27 @@ public final class CommitApplier {
                 position.getVersions(), state.getScope().site(), sites, timestampMs);
     }
 
-    private boolean isUnadopted(PositionState position) {
-        return state.getScope().unadoptedCopies().contains(position.partition.topic());
+    /** Returns whether {@code commit} may be another replicator's. The first replay can end after the copy's adoption. */
+    private boolean isForeignTranslation(PositionState position, GroupRecord.OffsetCommit commit) {
+        MirrorScope scope = state.getScope();
+        return scope.unadoptedCopies().contains(position.partition.topic())
+                || (commit.leaderEpoch() < 0
+                        && !position.hasCheckpoints()
+                        && scope.isInAdoptedPrefix(position.partition, commit.offset()));
+    }
+
+    private static boolean wasCommittedByMember(PositionState position) {
+        return position.getVersions().stream()
+                .anyMatch(version -> version.details().patterns() != null);
+    }
+
+    /** A higher offset can rewind the group only if the one that it replaces is a translation, or is not the only current one. */
+    private boolean mayBeBehindOtherSite(PositionState position) {
+        return !position.hasOwnCommit()
+                || position.getHistory().followsTranslation()
+                || position.mergeVersions().winners().stream()
+                        .anyMatch(winner -> !winner.passive()
+                                && !winner.site().equals(state.getScope().site()));
     }
 
     /** A repeated translation is exported because its source may not have reached every site. */

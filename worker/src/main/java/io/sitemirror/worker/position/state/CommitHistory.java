@@ -27,6 +27,9 @@ public final class CommitHistory {
     /** How many more changes of the offset may lack a leader epoch before the consumer is taken to commit none. */
     private int remainingResetCount;
 
+    /** How many more changes of the offset may be an operator's corrections of the one that replaced a translation. */
+    private int remainingCorrectionCount;
+
     /** The time between the last two commits if it is a slow interval, otherwise 0. */
     private int slowIntervalMs;
 
@@ -87,6 +90,9 @@ public final class CommitHistory {
         } else if (commit.offset() != offset) {
             remainingResetCount = Math.max(0, remainingResetCount - 1);
         }
+        if (commit.offset() != offset) {
+            remainingCorrectionCount = Math.max(0, remainingCorrectionCount - 1);
+        }
         offset = commit.offset();
         timeMs = newTimeMs;
         timestampMs = newTimestampMs;
@@ -96,6 +102,15 @@ public final class CommitHistory {
     public boolean recordDisregardedTranslation() {
         disregardedCount = Math.min(disregardedCount + 1, DISREGARDED_COUNT_FOR_CONFLICT);
         return disregardedCount == DISREGARDED_COUNT_FOR_CONFLICT;
+    }
+
+    void recordReplacedTranslation() {
+        remainingCorrectionCount = MAX_CONSECUTIVE_RESET_COUNT - 1;
+    }
+
+    /** Returns whether all commits since the last translation may have been resets. */
+    boolean followsTranslation() {
+        return remainingCorrectionCount > 0;
     }
 
     public void clearDisregardedTranslations() {
@@ -116,6 +131,7 @@ public final class CommitHistory {
                 .setCommitTimestampDeltaMs(timestampMs - timeMs)
                 .setSlowIntervalMs(slowIntervalMs)
                 .setPeriodic(periodic)
+                .setRemainingCorrectionCount(remainingCorrectionCount)
                 .setRemainingResetCount(remainingResetCount)
                 .setOverrideCount(disregardedCount)
                 .setApplicationOffsetDelta(offset - stored.getCommittedOffset());
@@ -126,6 +142,7 @@ public final class CommitHistory {
         timestampMs = timeMs + stored.getCommitTimestampDeltaMs();
         slowIntervalMs = stored.getSlowIntervalMs();
         periodic = stored.getPeriodic();
+        remainingCorrectionCount = stored.getRemainingCorrectionCount();
         remainingResetCount = stored.getRemainingResetCount();
         disregardedCount = stored.getOverrideCount();
         offset = stored.getCommittedOffset() + stored.getApplicationOffsetDelta();

@@ -45,6 +45,11 @@ public final class GroupState {
 
     private @Nullable Set<String> subscribedTopics;
     private boolean restored;
+
+    /** The topics in which the loaded state had a commit that was never mirrored. */
+    private final Set<String> unmirroredTopics = new TreeSet<>();
+
+    private boolean reused;
     private List<String> patterns = List.of();
     private @Nullable OverriddenRewind overriddenRewind;
     private @Nullable String exceededSizeLimit;
@@ -156,6 +161,31 @@ public final class GroupState {
         boolean wasRestored = restored;
         restored = false;
         return wasRestored;
+    }
+
+    /** Returns whether the group committed in {@code topic} before it was mirrored, so that its partitions are not new. */
+    public boolean wasUnmirrored(String topic) {
+        return unmirroredTopics.contains(topic);
+    }
+
+    void markUnmirrored(String topic) {
+        unmirroredTopics.add(topic);
+    }
+
+    /** Returns whether the group has made its first commit after a deletion or expiry since the last call. */
+    public boolean takeReused() {
+        boolean wasReused = reused;
+        reused = false;
+        return wasReused;
+    }
+
+    void markReused() {
+        reused = true;
+    }
+
+    /** Forgets the subscription of members that have left, because the group has expired or was deleted. */
+    void clearFormerSubscription() {
+        lastSubscribedTopics = getSubscribedTopics();
     }
 
     void markRestored() {

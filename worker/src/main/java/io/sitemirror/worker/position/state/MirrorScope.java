@@ -4,6 +4,7 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.GroupOwner;
 import io.sitemirror.worker.config.GroupsConfig;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
 import java.util.HashMap;
@@ -22,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param topics origin topics and copies, by local name
  * @param unadoptedCopies the copies that another replicator may still write
+ * @param excludedTopics the local topics that exist but are not mirrored
  */
 public record MirrorScope(
         String site,
         Set<String> configuredSites,
         GroupsConfig groups,
         Map<String, Topic> topics,
-        Set<String> unadoptedCopies) {
+        Set<String> unadoptedCopies,
+        Set<String> excludedTopics) {
     /** A local topic. Positions in it are sent only to the sites in {@code targets}. */
     public record Topic(
             String originSite,
@@ -36,7 +39,8 @@ public record MirrorScope(
             Uuid originId,
             Uuid localId,
             int partitionCount,
-            Set<String> targets) {}
+            Set<String> targets,
+            Map<Integer, AdoptedPrefix> adoptedPrefixes) {}
 
     public static MirrorScope of(String site, MirrorConfig config, TopicCatalog catalog) {
         Map<String, Topic> topics = new HashMap<>();
@@ -49,7 +53,8 @@ public record MirrorScope(
                                 topic.topicId(),
                                 topic.topicId(),
                                 topic.partitionCount(),
-                                findTargets(config, site, name))));
+                                findTargets(config, site, name),
+                                Map.of())));
         catalog.remoteTopics()
                 .forEach((name, topic) -> topics.put(
                         name,
@@ -64,12 +69,19 @@ public record MirrorScope(
                                                 config,
                                                 topic.origin().site(),
                                                 topic.origin().name())
-                                        : Set.of())));
+                                        : Set.of(),
+                                topic.adoptedPrefixes())));
         Set<String> unadoptedCopies = catalog.excludedTopics().keySet().stream()
                 .filter(name -> config.migration().adoptTopics()
                         && config.getOtherSites(site).stream().anyMatch(origin -> name.startsWith(origin + ".")))
                 .collect(Collectors.toSet());
-        return new MirrorScope(site, Set.copyOf(config.sites().keySet()), config.groups(), topics, unadoptedCopies);
+        return new MirrorScope(
+                site,
+                Set.copyOf(config.sites().keySet()),
+                config.groups(),
+                topics,
+                unadoptedCopies,
+                catalog.excludedTopics().keySet());
     }
 
     /** Returns the local names of the topics that were added, changed or removed since {@code previous}. */
@@ -137,6 +149,13 @@ public record MirrorScope(
                                 .topic())
                         .filter(topics::containsKey)
                         .toList();
+    }
+
+    /** Returns whether all records before {@code offset} are ones that another replicator wrote. */
+    boolean isInAdoptedPrefix(TopicPartition partition, long offset) {
+        Topic topic = topics.get(partition.topic());
+        AdoptedPrefix prefix = topic == null ? null : topic.adoptedPrefixes().get(partition.partition());
+        return prefix != null && offset <= prefix.copyEndOffset();
     }
 
     public boolean startsAtLatest(String group) {

@@ -72,6 +72,9 @@ public final class PositionState {
     /** Whether the offset was deleted, and it is not known yet whether its topic was. */
     private boolean removalPending;
 
+    /** Whether the imported offset is known to be the exact translation of a commit. */
+    private boolean translationExact;
+
     // The remaining fields are not stored.
 
     /** Null once the position is removed. */
@@ -312,6 +315,16 @@ public final class PositionState {
         return own != null && own.position().equals(unclamped);
     }
 
+    /** Returns whether {@code other} has a rewind that the committed offset does not reflect. */
+    public boolean lacksRewind(Lineage other) {
+        return !Objects.requireNonNullElse(lineage, Lineage.ROOT).includes(other);
+    }
+
+    /** Returns whether a member or the commits of an {@code assign()} consumer show that the group runs here. */
+    boolean hasConsumer(long nowMs) {
+        return isSubscribed() || history.hasRecentCommit(nowMs) || history.isPeriodicCommitExpected(nowMs);
+    }
+
     public boolean hasOwnCommit() {
         return committedOffset != NO_OFFSET && !imported;
     }
@@ -364,8 +377,13 @@ public final class PositionState {
     }
 
     /** Records that a known checkpoint translates to the committed offset. */
-    public void confirmCheckpoints() {
+    public void confirmCheckpoints(boolean exact) {
         checkpointsOutdated = false;
+        translationExact = exact;
+    }
+
+    public boolean hasExactTranslation() {
+        return imported && translationExact;
     }
 
     public void writeTo(StoredPositionBlock.Position.Builder stored) {
@@ -374,6 +392,7 @@ public final class PositionState {
                 .setRecordOffset(recordOffset)
                 .setImported(imported)
                 .setDisplaced(displaced)
+                .setTranslationExact(translationExact)
                 .setRewindCheckpointLost(rewindCheckpointLost)
                 .setRetirementTimeMs(retirementTimeMs)
                 .setRemovalPending(removalPending)
@@ -394,6 +413,7 @@ public final class PositionState {
         imported = stored.getImported();
         history.readFrom(stored);
         displaced = stored.getDisplaced();
+        translationExact = stored.getTranslationExact();
         rewindCheckpointLost = stored.getRewindCheckpointLost();
         retirementTimeMs = stored.getRetirementTimeMs();
         removalPending = stored.getRemovalPending();
@@ -435,6 +455,7 @@ public final class PositionState {
     void prepareTranslation(boolean replayed, boolean unstoredRewind) {
         displaced |= hasOwnCommit() && isSubscribed();
         checkpointsOutdated = replayed;
+        translationExact = false;
         rewindCheckpointLost |= unstoredRewind;
         refreshDue = false;
         overlap = null;

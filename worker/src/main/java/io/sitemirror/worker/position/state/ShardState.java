@@ -110,7 +110,10 @@ public final class ShardState {
                 creationTimesMs.remove(name);
             } else if (previous == null || !previous.localId().equals(topic.localId())) {
                 creationTimesMs.put(name, clock.getCurrentTimeMillis());
-                previousPartitionCounts.put(name, 0);
+                if (!topic.originSite().equals(scope.site())
+                        || !scope.excludedTopics().contains(name)) {
+                    previousPartitionCounts.put(name, 0);
+                }
             } else if (topic.partitionCount() > previous.partitionCount()) {
                 previousPartitionCounts.putIfAbsent(name, previous.partitionCount());
             }
@@ -120,8 +123,9 @@ public final class ShardState {
             setScope(newScope);
             return;
         }
+        boolean hasAddedTopics = !scope.topics().keySet().containsAll(changedTopics);
         scope = newScope;
-        if (!previousPartitionCounts.isEmpty()) {
+        if (hasAddedTopics || !previousPartitionCounts.isEmpty()) {
             groupsToSeed.addAll(groups.values());
         }
         positionsByPartition.forEach((partition, positions) -> {
@@ -191,6 +195,9 @@ public final class ShardState {
     /** Completes a loaded position. The first release stored no lineage, and translated only the current checkpoints. */
     public void finishRestore(PositionState position) {
         position.group.markRestored();
+        if (position.hasOwnCommit() && !position.hasCheckpoints()) {
+            position.group.markUnmirrored(position.partition.topic());
+        }
         if (position.getCommittedOffset() == PositionState.NO_OFFSET || position.getUnconvertedCommit() != null) {
             requestTopicCheck(position);
         }
@@ -380,6 +387,7 @@ public final class ShardState {
 
     /** Applies the expiry or deletion of the committed offset, which {@link #confirmTopic} completes. */
     public void applyRemoval(PositionState position) {
+        position.group.clearFormerSubscription();
         position.setRemovalPending(position.isRemovalPending()
                 || position.hasOwnCommit()
                 || position.mergeVersions().winners().stream()
@@ -467,20 +475,25 @@ public final class ShardState {
         }
         CheckpointVersion version = checkpoint.version();
         if (previous == null || !previous.version().equals(version)) {
-            if (!Objects.requireNonNullElse(position.getLineage(), Lineage.ROOT).includes(version.lineage())) {
+            if (position.lacksRewind(version.lineage())) {
                 setUnclamped(position, null);
             }
             requireStore(position);
             groupsToSeed.add(position.group);
         }
         CheckpointVersion own = position.hasOwnCommit() ? position.findVersion(scope.site()) : null;
-        if (own != null && version.kind() == CheckpointVersion.Kind.COMMIT && !version.passive()) {
+        if (position.getCommittedOffset() != PositionState.NO_OFFSET
+                && (own != null || position.lacksRewind(version.lineage()))
+                && version.kind() == CheckpointVersion.Kind.COMMIT
+                && !version.passive()) {
             long nowMs = clock.getCurrentTimeMillis();
             position.getOrCreateOverlap(nowMs)
                     .recordRemoteChange(
                             previous == null ? null : previous.version(),
                             version,
-                            nowMs - TimeUnit.SECONDS.toMillis(own.getRun()),
+                            own != null && position.hasConsumer(nowMs)
+                                    ? nowMs - TimeUnit.SECONDS.toMillis(own.getRun())
+                                    : 0,
                             scope.groups().maxOverlap().toMillis(),
                             nowMs);
         }
@@ -510,6 +523,10 @@ public final class ShardState {
 
     /** Makes the committed offset this site's checkpoint, because it is in use here and its source cannot supply it. */
     public void adoptCommittedOffset(PositionState position) {
+        exportCommittedOffset(position, createSupersedingVersion(position));
+    }
+
+    void exportCommittedOffset(PositionState position, CheckpointVersion version) {
         String metadata = position.getCheckpoints().stream()
                 .map(Checkpoint::metadata)
                 .filter(text -> text.hashCode() == position.getMetadataHash())
@@ -517,7 +534,7 @@ public final class ShardState {
                 .orElse("");
         position.addCommit(
                 new PositionState.LocalCommit(
-                        createSupersedingVersion(position),
+                        version,
                         position.getCommittedOffset(),
                         OriginPosition.UNKNOWN_EPOCH,
                         metadata,
