@@ -5,6 +5,7 @@ import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.CatalogRecord;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyConfigs;
+import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCodec;
@@ -51,7 +52,9 @@ final class CatalogCodec {
                     .setTopicId(TopicIds.toProto(topic.topicId()))
                     .setPartitionCount(topic.partitionCount())
                     .setMaxMessageBytes(topic.maxMessageBytes())
-                    .setExported(topic.exported());
+                    .setExported(topic.exported())
+                    .setNewTopic(topic.history().newTopic())
+                    .setAddedPartitionCount(topic.history().addedPartitionCount());
         } else if (entry instanceof Adoption adoption) {
             message.setAdoption(encodeAdoption(adoption));
         } else if (entry instanceof ImportedAcl acl) {
@@ -95,7 +98,7 @@ final class CatalogCodec {
             }
             case COPY -> {
                 CatalogRecord.Copy copy = message.getCopy();
-                yield Copy.create(
+                Copy entry = Copy.create(
                         TopicCodec.decodeTopic(
                                 copy.getOriginSite(),
                                 copy.getOrigin(),
@@ -104,6 +107,8 @@ final class CatalogCodec {
                         copy.getPartitionCount(),
                         copy.getMaxMessageBytes(),
                         copy.getExported());
+                yield new Copy(
+                        entry.topic().withHistory(new CopyHistory(copy.getNewTopic(), copy.getAddedPartitionCount())));
             }
             case ADOPTION -> decodeAdoption(message.getAdoption());
             case IMPORTED_ACL ->

@@ -51,6 +51,7 @@ final class CopyReconciler {
     private final ReconcilerContext context;
     private final CopyConfigurator configurator;
     private final AdoptionStep adoption;
+    private final CopyHistoryTracker histories = new CopyHistoryTracker(this::isAcceptedBy);
 
     CopyReconciler(ReconcilerContext context, CopyAdopter adopter) {
         this.context = context;
@@ -92,7 +93,8 @@ final class CopyReconciler {
             }
         });
         entries.addAll(updateCopies(state, existingCopies, exports));
-        context.store().updateEntries(entries, List.of());
+        histories.recordConfig(context.config().get(), context.nanoClock().getAsLong());
+        storeEntries(entries);
         createInBatches(missingCopies);
     }
 
@@ -130,7 +132,10 @@ final class CopyReconciler {
     }
 
     private boolean isAccepted(OriginTopic origin) {
-        MirrorConfig config = context.config().get();
+        return isAcceptedBy(context.config().get(), origin);
+    }
+
+    private boolean isAcceptedBy(MirrorConfig config, OriginTopic origin) {
         return config.sites().containsKey(origin.site())
                 && config.hasFlow(origin.site(), context.site(), origin.name())
                 && TopicNames.findExclusion(config, origin.site(), origin.name())
@@ -241,6 +246,10 @@ final class CopyReconciler {
             entries.add(new Local(name, copy.topicId(), origin.partitionCount(), Map.of()));
             entries.add(Copy.create(origin, copy.topicId(), origin.partitionCount(), copy.maxMessageBytes(), true));
         });
-        context.store().updateEntries(entries, List.of());
+        storeEntries(entries);
+    }
+
+    private void storeEntries(List<CatalogEntry> entries) {
+        context.store().updateEntries(histories.addHistories(context.store().getState(), entries), List.of());
     }
 }

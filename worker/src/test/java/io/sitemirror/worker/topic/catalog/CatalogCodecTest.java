@@ -6,6 +6,7 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.testing.DecoderFuzzer;
 import io.sitemirror.worker.testing.TestTopics;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import java.io.IOException;
 import java.util.List;
@@ -38,6 +39,9 @@ class CatalogCodecTest {
                         Map.of(2, new AdoptedPrefix(7, new OriginPosition(ORDERS.topicId(), -1, 9)))),
                 new CatalogEntry.Local("orders", ORDERS.topicId(), 12, ORDERS.configs()),
                 CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true),
+                new CatalogEntry.Copy(CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true)
+                        .topic()
+                        .withHistory(new CopyHistory(true, 2))),
                 new CatalogEntry.ImportedAcl("north", ACL))) {
             assertThat(CatalogCodec.decodeEntry(CatalogCodec.encodeEntry(entry)))
                     .isEqualTo(entry);

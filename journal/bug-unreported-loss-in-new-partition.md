@@ -1,0 +1,13 @@
+# Retention in a new partition was not reported
+
+**Found by** an independent test of record copying.
+
+**Symptom.** Retention deleted 200 records of partitions that were created during an outage, without an incident.
+
+**Cause.** A first subscription accepted any log start.
+
+**Fix.** The sink reports `offsets_deleted` if an added partition, a recreated origin or a new topic starts above 0. A topic is new if the target already had a copy from its site, and no configuration of the leader's last hour excluded it. Reporting every first start would raise an incident per partition at installation.
+
+**Test.** `NewPartitionTest`, `CopyHistoryTrackerTest`
+
+**Cost and limits.** An old topic that becomes mirrored through an ACL, the origin's file alone or a restart of all workers is reported too. A site's very first topic is not. The origin could export which topics it saw being created.

@@ -1,0 +1,67 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.topic.CopyHistory;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.catalog.CatalogEntry;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
+import io.sitemirror.worker.topic.catalog.CatalogState;
+import java.time.Duration;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+
+/** Derives the {@link CopyHistory} of each copy from its stored entry. */
+final class CopyHistoryTracker {
+    /** The time within which all sites are expected to load a changed filter. */
+    private static final Duration CONFIG_RETENTION = Duration.ofHours(1);
+
+    private final IdentityHashMap<MirrorConfig, Long> lastUseNanos = new IdentityHashMap<>();
+    private final BiPredicate<MirrorConfig, OriginTopic> topicFilter;
+
+    CopyHistoryTracker(BiPredicate<MirrorConfig, OriginTopic> topicFilter) {
+        this.topicFilter = topicFilter;
+    }
+
+    /** A topic that a recent configuration excluded is not new when it appears. */
+    void recordConfig(MirrorConfig config, long nowNanos) {
+        lastUseNanos.values().removeIf(nanos -> nowNanos - nanos > CONFIG_RETENTION.toNanos());
+        lastUseNanos.put(config, nowNanos);
+    }
+
+    List<CatalogEntry> addHistories(CatalogState state, List<CatalogEntry> entries) {
+        Set<String> copiedSites = state.getEntries(Copy.class).stream()
+                .map(copy -> copy.topic().origin().site())
+                .collect(Collectors.toSet());
+        return entries.stream()
+                .map(entry -> entry instanceof Copy copy
+                        ? new Copy(copy.topic().withHistory(getHistory(state, copiedSites, copy.topic())))
+                        : entry)
+                .toList();
+    }
+
+    private CopyHistory getHistory(CatalogState state, Set<String> copiedSites, RemoteTopic topic) {
+        OriginTopic origin = topic.origin();
+        Copy stored = state.getCopy(topic.name());
+        if (stored == null) {
+            return new CopyHistory(
+                    copiedSites.contains(origin.site())
+                            && lastUseNanos.keySet().stream().allMatch(config -> topicFilter.test(config, origin)),
+                    0);
+        }
+        RemoteTopic previous = stored.topic();
+        if (previous.topicId().equals(Uuid.ZERO_UUID)) {
+            return previous.history();
+        }
+        if (!previous.topicId().equals(topic.topicId())) {
+            return CopyHistory.INITIAL;
+        }
+        int initialCount =
+                previous.origin().topicId().equals(origin.topicId()) ? previous.getInitialPartitionCount() : 0;
+        return new CopyHistory(previous.history().newTopic(), Math.max(0, topic.partitionCount() - initialCount));
+    }
+}

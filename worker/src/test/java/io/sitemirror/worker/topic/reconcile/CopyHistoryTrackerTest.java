@@ -1,0 +1,49 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.CopyHistory;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.catalog.CatalogEntry;
+import io.sitemirror.worker.topic.catalog.CatalogState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+
+class CopyHistoryTrackerTest {
+    private final Map<String, CatalogEntry> entries = new HashMap<>();
+    private final CopyHistoryTracker tracker =
+            new CopyHistoryTracker((config, topic) -> !topic.name().equals("excluded"));
+
+    @Test
+    void countsThePartitionsThatAreYoungerThanTheCopy() {
+        assertThat(storeCopy("orders", 1, 1, 2).addedPartitionCount()).isZero();
+        assertThat(storeCopy("orders", 1, 1, 5).addedPartitionCount()).isEqualTo(3);
+        assertThat(storeCopy("orders", 1, 1, 5).addedPartitionCount()).isEqualTo(3);
+        assertThat(storeCopy("orders", 2, 1, 5).addedPartitionCount()).isEqualTo(5);
+        assertThat(storeCopy("orders", 2, 2, 5).addedPartitionCount()).isZero();
+    }
+
+    @Test
+    void marksATopicAsNewUnlessItIsInTheFirstListOrWasExcluded() {
+        tracker.recordConfig(TestConfigs.createThreeSites(""), 0);
+
+        assertThat(storeCopy("orders", 1, 1, 1).newTopic()).isFalse();
+        assertThat(storeCopy("returns", 2, 2, 1).newTopic()).isTrue();
+        assertThat(storeCopy("returns", 2, 2, 1).newTopic()).isTrue();
+        assertThat(storeCopy("excluded", 3, 3, 1).newTopic()).isFalse();
+    }
+
+    private CopyHistory storeCopy(String name, int originId, int copyId, int partitionCount) {
+        OriginTopic origin = new OriginTopic("north", name, new Uuid(1, originId), partitionCount, Map.of());
+        CatalogEntry entry = tracker.addHistories(
+                        new CatalogState(entries),
+                        List.of(CatalogEntry.Copy.create(origin, new Uuid(2, copyId), partitionCount, 1_000, true)))
+                .get(0);
+        entries.put(entry.getKey(), entry);
+        return ((CatalogEntry.Copy) entry).topic().history();
+    }
+}
