@@ -1,15 +1,32 @@
 package io.sitemirror.worker.config;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
 /** A regular expression that must match a whole topic or group name. */
 public final class NamePattern {
+    /** 16 KiB per character of the longest group ID. Only the used part takes memory. */
+    private static final long LARGE_STACK_BYTES = 512L << 20;
+
     private final Pattern pattern;
 
     public NamePattern(String expression) {
         pattern = Pattern.compile(expression, Pattern.DOTALL);
     }
 
+    /** A repeated group recurses for each repetition, so a long name may be matched on a thread with a larger stack. */
+    public boolean matches(String name) {
+        try {
+            return pattern.matcher(name).matches();
+        } catch (StackOverflowError e) {
+            return CompletableFuture.supplyAsync(
+                            () -> pattern.matcher(name).matches(),
+                            task -> new Thread(null, task, "name-pattern", LARGE_STACK_BYTES).start())
+                    .join();
+        }
+    }
+
+    /** Matches on the caller's stack, for a caller that handles {@link StackOverflowError}. */
     public boolean matches(CharSequence name) {
         return pattern.matcher(name).matches();
     }

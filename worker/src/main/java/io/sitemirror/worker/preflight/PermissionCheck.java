@@ -11,17 +11,19 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.AuthorizationException;
 
-/** Checks the principal's ACLs through authorized operations and requests that change nothing. */
+/** Checks the principal's ACLs through authorized operations and probes, which change only an unused transactional ID. */
 final class PermissionCheck {
 
     private static final String OFFSETS_TOPIC = GroupRecord.TOPIC;
     private static final String PROBE_NAME = "permission-check";
+    private static final int FENCE_TIMEOUT_MS = 10_000;
 
     private final Map<String, List<String>> resourcesByMissingPermission = new TreeMap<>();
     private final Admin admin;
@@ -46,7 +48,9 @@ final class PermissionCheck {
         }
         requireAuthorized(admin.describeTopics(List.of(OFFSETS_TOPIC)).allTopicNames(), "READ on topic", OFFSETS_TOPIC);
         requireAuthorized(
-                admin.describeTransactions(List.of(TopicNames.INTERNAL_PREFIX + PROBE_NAME))
+                admin.fenceProducers(
+                                List.of(TopicNames.INTERNAL_PREFIX + PROBE_NAME),
+                                new FenceProducersOptions().timeoutMs(FENCE_TIMEOUT_MS))
                         .all(),
                 "WRITE on transactional ID prefix",
                 TopicNames.INTERNAL_PREFIX);
@@ -62,7 +66,7 @@ final class PermissionCheck {
             findings.addSuccess(
                     "permissions",
                     "No ACL is missing on the " + topics.topics().size()
-                            + " visible topics, groups or transactional IDs.");
+                            + " visible topics, groups or transactional IDs. On groups only Describe is tested, and on absent topics only Create.");
         }
         resourcesByMissingPermission.forEach((permission, resources) -> findings.addFailure(
                 "permissions",

@@ -33,6 +33,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -533,6 +534,22 @@ class TopicReconciliationIT {
                         "broker.session.timeout.ms=3000",
                         "full time index")
                 .doesNotContain("before 3.9");
+    }
+
+    @Test
+    void checkFailsIfTransactionalIdsMayOnlyBeDescribed() throws InterruptedException {
+        AclBinding grant = createAcl(
+                ResourceType.TRANSACTIONAL_ID,
+                "__sitemirror.permission-check",
+                "ANONYMOUS",
+                ALLOW,
+                AclOperation.DESCRIBE);
+        storeAcl(grant);
+        try {
+            assertThat(runCheck("harbor", "")).contains("lacks WRITE on transactional ID prefix");
+        } finally {
+            getResult(harbor.admin.deleteAcls(List.of(grant.toFilter())).all());
+        }
     }
 
     private String runCheck(String site, String additionalYaml) throws InterruptedException {

@@ -1,0 +1,13 @@
+# `check` passed without Write on transactional IDs
+
+**Found by.** The independent test of commands: "No ACL is missing", and 0 of 100 records were copied.
+
+**Cause.** The probe was `DescribeTransactions`, which needs only Describe.
+
+**Fix.** The probe initializes an unused transactional ID.
+
+**Remaining.** Read on groups is still probed by a request that needs only Describe, and absent topics only for Create. The output says so.
+
+**Test.** `TopicReconciliationIT.checkFailsIfTransactionalIdsMayOnlyBeDescribed`.
+
+**Cost.** One entry in the transaction log, which expires.
