@@ -2,6 +2,8 @@ package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,4 +15,55 @@ import org.jspecify.annotations.Nullable;
 public record ConvertedCommit(
         OriginPosition position, boolean exact, @Nullable List<OriginGap> gaps) {
     public static final int MAX_GAP_COUNT = 32;
+
+    public ConvertedCommit toInexact() {
+        return new ConvertedCommit(position, false, gaps);
+    }
+
+    /** Returns the range that covers all offsets below {@code limit} which the consumer has not read, or null. */
+    public @Nullable OriginGap findUnreadRange(OriginPosition limit) {
+        OriginPosition readEnd = position.topicId().equals(limit.topicId())
+                ? position
+                : new OriginPosition(limit.topicId(), OriginPosition.UNKNOWN_EPOCH, 0);
+        return Stream.concat(streamGaps(), Stream.of(new OriginGap(readEnd, limit)))
+                .filter(gap -> gap.end().topicId().equals(limit.topicId()))
+                .map(gap -> gap.end().offset() > limit.offset() ? new OriginGap(gap.start(), limit) : gap)
+                .filter(OriginGap::isRetentionLoss)
+                .reduce((first, last) -> new OriginGap(first.start(), last.end()))
+                .orElse(null);
+    }
+
+    /** Returns this commit with {@code gap} before its other gaps. */
+    public ConvertedCommit prependGap(OriginGap gap) {
+        return withGaps(Stream.concat(Stream.of(gap), streamGaps()));
+    }
+
+    /**
+     * Adds a gap from {@code position} to the point of divergence if the position is in a lost tail. A restored origin
+     * reuses leader epochs and offsets, so only the committing site knows that.
+     *
+     * @param copyGaps all gaps of the copy in which this commit was made
+     */
+    public ConvertedCommit markLostTail(List<OriginGap> copyGaps) {
+        ConvertedCommit result = this;
+        for (OriginGap gap : copyGaps) {
+            OriginPosition sharedEnd =
+                    Objects.requireNonNullElse(OriginGap.findDivergence(position, result.gaps), position);
+            if (gaps != null
+                    && !gaps.contains(gap)
+                    && gap.isLostTail()
+                    && new OriginGap(sharedEnd, gap.end()).isLostTail()) {
+                result = withGaps(Stream.concat(streamGaps(), Stream.of(new OriginGap(position, gap.end()))));
+            }
+        }
+        return result;
+    }
+
+    private Stream<OriginGap> streamGaps() {
+        return gaps == null ? Stream.empty() : gaps.stream();
+    }
+
+    private ConvertedCommit withGaps(Stream<OriginGap> newGaps) {
+        return new ConvertedCommit(position, exact, newGaps.limit(MAX_GAP_COUNT).toList());
+    }
 }

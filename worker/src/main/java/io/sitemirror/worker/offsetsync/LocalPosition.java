@@ -7,7 +7,7 @@ public record LocalPosition(long offset, Kind kind) {
         EXACT,
         /** The position is beyond the copy; {@code offset} is the copy's known end. */
         CLAMPED,
-        /** The position is below the log start, which is {@code offset}. */
+        /** The log lacks the records that follow the position; {@code offset} is the first one that it has. */
         RAISED,
         /** The position is in a lost tail or an earlier topic incarnation; {@code offset} is the point of divergence. */
         DIVERGED,

@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,25 @@ public interface OffsetTranslator {
             TopicPartition partition, long offset, int leaderEpoch, long timestampMs) {
         OriginPosition position = toOrigin(partition, offset, leaderEpoch);
         return position == null ? null : new ConvertedCommit(position, true, null);
+    }
+
+    /**
+     * Converts an application's commit.
+     *
+     * @param previous the group's current checkpoints of all sites, which show what it had read before this commit
+     */
+    default @Nullable ConvertedCommit convertCommit(
+            TopicPartition partition,
+            long offset,
+            int leaderEpoch,
+            long timestampMs,
+            Supplier<List<ConvertedCommit>> previous) {
+        return convertCommit(partition, offset, leaderEpoch, timestampMs);
+    }
+
+    /** Returns all gaps of a copy, or null while its offset map is being loaded. The change listener need not be called. */
+    default @Nullable List<OriginGap> findGaps(TopicPartition partition) {
+        return List.of();
     }
 
     /** Converts the offset after a record of {@code leaderEpoch}, which is -1 if it is unknown. */

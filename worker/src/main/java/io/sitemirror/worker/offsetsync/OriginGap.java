@@ -1,10 +1,12 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A point at which a copy does not continue its origin's history: the origin lost its tail or was recreated, or its
- * retention removed uncopied records. Another site may hold records that follow {@code start}.
+ * A point at which a copy does not continue its origin's history: the origin lost its tail or was recreated, its
+ * retention removed uncopied records, or copying started after a group's position. Another site may hold records that follow {@code start}.
  *
  * @param start the position up to which the copy was complete
  * @param end the position from which it continued
@@ -13,5 +15,16 @@ public record OriginGap(OriginPosition start, OriginPosition end) {
     /** Returns whether the copy continued at a later offset of the same history. */
     public boolean isRetentionLoss() {
         return start.topicId().equals(end.topicId()) && start.offset() < end.offset();
+    }
+
+    /** Returns whether the origin lost the records from {@code end} up to {@code start}, and {@code end} is known. */
+    public boolean isLostTail() {
+        return start.topicId().equals(end.topicId()) && end.leaderEpoch() >= 0 && end.offset() < start.offset();
+    }
+
+    /** Returns the point of divergence if the last of a commit's {@code gaps} shows that {@code position} is in a lost tail. */
+    public static @Nullable OriginPosition findDivergence(OriginPosition position, @Nullable List<OriginGap> gaps) {
+        OriginGap last = gaps == null || gaps.isEmpty() ? null : gaps.get(gaps.size() - 1);
+        return last != null && last.isLostTail() && last.start.equals(position) ? last.end : null;
     }
 }

@@ -4,6 +4,7 @@ import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.position.commit.TransactionScheduler;
+import io.sitemirror.worker.position.exchange.CheckpointUpdater;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
@@ -100,7 +101,9 @@ final class ShardSupervisor {
     /** Queues the waiting positions in {@code changed}, and all positions in {@code invalidated}. */
     void onPartitionsChanged(Set<TopicPartition> changed, Set<TopicPartition> invalidated) {
         changed.forEach(waitingPositions::resumePositions);
-        for (PositionShard shard : getShards()) {
+        for (Task task : tasks.values()) {
+            PositionShard shard = task.shard;
+            task.updater.addPartitions(invalidated);
             invalidated.forEach(
                     partition -> shard.state.getPositions(partition).forEach(shard.state::requestEvaluation));
         }
@@ -135,6 +138,7 @@ final class ShardSupervisor {
         private final ShardProblem problem;
         private final Backoff backoff = new Backoff(Duration.ofMillis(50), MAX_BACKOFF);
         private PositionShard shard;
+        private CheckpointUpdater updater;
         private int failureCount;
         private long notRunningNanos;
         private long continuityDeadlineNanos = Long.MIN_VALUE;
@@ -147,10 +151,13 @@ final class ShardSupervisor {
                 // A worker that takes over from another has not been dark.
                 continuityDeadlineNanos = nowNanos + CONTINUITY_TIMEOUT_NANOS;
             }
-            shard = startShard();
+            startShard();
         }
 
         void runTick(Duration refreshInterval) {
+            if (shard.isRunning()) {
+                updater.updateCheckpoints();
+            }
             shard.runTick(refreshInterval);
             long nowNanos = context.scheduler().getNanoTime();
             if (failureCount < FAILURE_COUNT_FOR_PROBLEM) {
@@ -182,13 +189,13 @@ final class ShardSupervisor {
                                             !site.equals(scope.site()) && shard.getTranslatedNanos(site) == null));
         }
 
-        private PositionShard startShard() {
+        private void startShard() {
             long ownerId = membership.getSelf().incarnation() + sessionCount++;
             ShardSession session = new ShardSession(context, id, ownerId, () -> legacyWorkersPresent, this::onFailure);
-            PositionShard newShard = new PositionShard(
+            shard = new PositionShard(
                     session, transactionScheduler, scope, waitingPositions, requestTick, onTranslated);
-            newShard.start(continuityDeadlineNanos);
-            return newShard;
+            updater = new CheckpointUpdater(shard.state, context.offsets(), context.scheduler());
+            shard.start(continuityDeadlineNanos);
         }
 
         private void onFailure(KafkaException failure) {
@@ -208,7 +215,7 @@ final class ShardSupervisor {
                     return;
                 }
                 if (findAssignedShards(assignment.positionOwners()).contains(id)) {
-                    shard = startShard();
+                    startShard();
                 } else {
                     context.scheduler().schedule(MAX_BACKOFF, this::confirmAndRestart);
                 }

@@ -117,7 +117,7 @@ class OffsetSyncsIT {
                 new LocalPosition(0, Kind.DIVERGED));
         awaitResult(
                 () -> translator.toLocal(partition, createPosition(RECORD_COUNT + 1)),
-                new LocalPosition(RECORD_COUNT, Kind.DIVERGED));
+                new LocalPosition(0, Kind.DIVERGED));
     }
 
     @Test

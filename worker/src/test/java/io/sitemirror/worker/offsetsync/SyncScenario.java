@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
 import io.sitemirror.worker.testing.SimulatedLog;
+import java.util.List;
 import java.util.Random;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Each test starts with a copy that holds a fence marker and, at offsets 1 to 10, the origin offsets 100 to 109. */
@@ -57,5 +60,26 @@ abstract class SyncScenario {
     ConvertedCommit convertCommit(TopicPartition partition, long offset, int leaderEpoch) {
         long timestampMs = site.scheduler.getCurrentTimeMillis();
         return site.translate(translator -> translator.convertCommit(partition, offset, leaderEpoch, timestampMs));
+    }
+
+    ConvertedCommit convertCommitAfter(
+            TopicPartition partition, long offset, int leaderEpoch, ConvertedCommit... previous) {
+        long timestampMs = site.scheduler.getCurrentTimeMillis();
+        return site.translate(translator ->
+                translator.convertCommit(partition, offset, leaderEpoch, timestampMs, () -> List.of(previous)));
+    }
+
+    LocalPosition translateCommit(TopicPartition partition, ConvertedCommit commit) {
+        return site.translate(translator -> translator.toLocal(partition, commit.position(), commit.gaps()));
+    }
+
+    ConvertedCommit createOriginCommit(long offset) {
+        return new ConvertedCommit(createPosition(offset), true, null);
+    }
+
+    void produceRecords(int count) {
+        for (int index = 0; index < count; index++) {
+            origin.appendRecords(List.of(new LogRecord(0, 0, null, null, new Header[0])));
+        }
     }
 }

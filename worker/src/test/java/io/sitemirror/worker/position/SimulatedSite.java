@@ -3,8 +3,10 @@ package io.sitemirror.worker.position;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.testing.SimulatedProcess;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -68,6 +70,20 @@ final class SimulatedSite extends AbstractSite {
         }
 
         @Override
+        public List<OriginGap> findGaps(TopicPartition partition) {
+            return copyGaps;
+        }
+
+        @Override
+        public @Nullable ConvertedCommit convertCommit(
+                TopicPartition partition, long offset, int leaderEpoch, long timestampMs) {
+            OriginPosition position = toOrigin(partition, offset, leaderEpoch);
+            return position == null
+                    ? null
+                    : new ConvertedCommit(position, true, getOrigin(partition).equals(name) ? null : List.of());
+        }
+
+        @Override
         public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
             return catalogCurrent;
         }
@@ -90,6 +106,9 @@ final class SimulatedSite extends AbstractSite {
 
     /** The first origin offset that this site still holds of every partition. */
     long startOffset;
+
+    /** The gaps that every copy has found after its commits. */
+    List<OriginGap> copyGaps = List.of();
 
     /** How long the first translation of each position is pending. */
     Duration lookupDelay = Duration.ZERO;

@@ -171,9 +171,14 @@ public final class LocalLog {
         return epochEnds.get(epoch);
     }
 
+    /** Returns whether the log is known to extend to {@code offset}. */
+    public boolean hasReached(long offset) {
+        return offset <= endOffset;
+    }
+
     /** Returns the lower of {@code offset} and the log end, or {@link #PENDING}. */
     public long clampToEnd(long offset) {
-        if (offset <= endOffset) {
+        if (hasReached(offset)) {
             return offset;
         }
         awaitedOffsets.putIfAbsent(offset, reader.getNanoTime());

@@ -7,6 +7,7 @@ import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
+import io.sitemirror.worker.offsetsync.map.RetentionLoss;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +101,23 @@ public record CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
             return Kind.DIVERGED;
         }
         boolean followsDeletedRecords = split.getUnmappedStartOffset(0) < split.getUnmappedEndOffset();
-        return followsDeletedRecords && originOffset > position.offset() ? Kind.RAISED : Kind.EXACT;
+        return originOffset > position.offset()
+                        && (followsDeletedRecords || lacksRecords(position, originOffset, segmentIndex))
+                ? Kind.RAISED
+                : Kind.EXACT;
+    }
+
+    /** Returns whether a segment never got some origin offsets from {@code position} up to {@code endOffset}. */
+    private boolean lacksRecords(OriginPosition position, long endOffset, int segmentIndex) {
+        for (RetentionLoss loss : map.losses()) {
+            if (map.findSegmentIndex(loss.copyOffset()) == segmentIndex
+                    && loss.gap().end().topicId().equals(position.topicId())
+                    && loss.gap().start().offset() < endOffset
+                    && position.offset() < loss.gap().end().offset()) {
+                return true;
+            }
+        }
+        return position.offset() < map.segments().get(segmentIndex).start().offset();
     }
 
     SplitQuery.AtOriginPosition createQuery(OriginPosition position, int segmentIndex) {

@@ -49,6 +49,7 @@ public final class GapSearch {
         for (int index = 0; index < segmentCount; index++) {
             gapSearch.firstOffset = Math.min(gapSearch.firstOffset, gapSearch.findUnreachedRecord(index, readEnds));
         }
+        gapSearch.searchReplacement(OriginGap.findDivergence(position, gaps));
         if (gapSearch.pending) {
             return null;
         }
@@ -75,6 +76,17 @@ public final class GapSearch {
         return end.leaderEpoch() >= 0
                 && position.leaderEpoch() > end.leaderEpoch()
                 && (position.offset() < end.offset() || segmentIndex < segments.size() - 1);
+    }
+
+    /** Finds the first record that replaced a lost tail at {@code divergence}, even if it reuses that tail's leader epoch. */
+    private void searchReplacement(@Nullable OriginPosition divergence) {
+        for (int index = segments.size() - 1; divergence != null && index > 0; index--) {
+            OriginPosition start = segments.get(index).start();
+            if (start.topicId().equals(divergence.topicId()) && start.offset() == divergence.offset()) {
+                firstOffset = Math.min(firstOffset, findUnreadRecord(getTopicStart(start.topicId()), index));
+                return;
+            }
+        }
     }
 
     /** Finds a record that retention removed, or one of a lost tail, of which this copy may not have learned yet. */

@@ -27,6 +27,7 @@ import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -213,6 +214,42 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
                 ? new ConvertedCommit(
                         new OriginPosition(originTopicId, OriginPosition.UNKNOWN_EPOCH, 0), true, List.of())
                 : convertMappedOffset(currentSearch, Math.min(clampedOffset, mappedEndOffset));
+    }
+
+    @Override
+    ConvertedCommit addGroupGaps(ConvertedCommit commit, Supplier<List<ConvertedCommit>> previous) {
+        OffsetMap map = search == null ? storedMap : search.map();
+        return addInitialGap(commit, map, previous).markLostTail(map.getGapsBefore(Long.MAX_VALUE));
+    }
+
+    /** A group that had no position before the copy's start has chosen its own start, and has skipped nothing. */
+    private ConvertedCommit addInitialGap(
+            ConvertedCommit commit, OffsetMap map, Supplier<List<ConvertedCommit>> previous) {
+        if (prefix != null || map.segments().isEmpty() || map.hasEvictedSegments()) {
+            return commit;
+        }
+        OriginPosition copyStart = map.segments().get(0).start();
+        if (copyStart.offset() == 0 || !commit.position().topicId().equals(copyStart.topicId())) {
+            return commit;
+        }
+        OriginGap smallestGap = null;
+        for (ConvertedCommit other : previous.get()) {
+            OriginGap gap = other.findUnreadRange(copyStart);
+            if (gap == null) {
+                return commit;
+            }
+            if (smallestGap == null
+                    || gap.start().offset() > smallestGap.start().offset()) {
+                smallestGap = gap;
+            }
+        }
+        return smallestGap == null ? commit : commit.prependGap(smallestGap);
+    }
+
+    @Nullable
+    List<OriginGap> findGaps() {
+        prepareQuery();
+        return storeLoaded ? storedMap.getGapsBefore(Long.MAX_VALUE) : null;
     }
 
     /** Uses the archive for an offset that follows records which compaction may have removed. */

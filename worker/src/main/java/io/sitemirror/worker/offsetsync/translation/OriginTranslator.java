@@ -60,6 +60,31 @@ final class OriginTranslator extends PartitionTranslator {
     @Override
     @Nullable
     LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps) {
+        LocalPosition result = translatePosition(position);
+        if (result == null || gaps == null) {
+            return result;
+        }
+        OriginPosition divergence = OriginGap.findDivergence(position, gaps);
+        if (divergence != null && divergence.offset() < result.offset()) {
+            result = log.createPosition(divergence.offset(), Kind.DIVERGED);
+        }
+        for (OriginGap gap : gaps) {
+            if (gap.isRetentionLoss()
+                    && gap.end().topicId().equals(getPartition().topicId())
+                    && gap.end().offset() > log.getStartOffset()) {
+                LocalPosition gapStart = translatePosition(gap.start());
+                if (gapStart == null) {
+                    return null;
+                }
+                if (gapStart.offset() < result.offset()) {
+                    result = log.createPosition(gapStart.offset(), Kind.BEFORE_GAP);
+                }
+            }
+        }
+        return result;
+    }
+
+    private @Nullable LocalPosition translatePosition(OriginPosition position) {
         if (!position.topicId().equals(getPartition().topicId())) {
             return log.createPosition(0, Kind.DIVERGED);
         }
@@ -72,9 +97,19 @@ final class OriginTranslator extends PartitionTranslator {
             offset = epochEnd == null ? LocalLog.PENDING : Math.min(position.offset(), epochEnd.offset());
         } else {
             offset = log.clampToEnd(position.offset());
+            if (offset != LocalLog.PENDING && offset < position.offset() && position.leaderEpoch() >= 0) {
+                // The log was restored from a backup, and the records of its current epoch were written since.
+                offset = findCurrentEpochStart();
+            }
         }
         return offset == LocalLog.PENDING
                 ? null
                 : log.createPosition(offset, offset < position.offset() ? Kind.DIVERGED : Kind.EXACT);
+    }
+
+    private long findCurrentEpochStart() {
+        LogPosition previousEnd =
+                log.getLeaderEpoch() == 0 ? LogPosition.ofOffset(0) : log.findEpochEnd(log.getLeaderEpoch() - 1);
+        return previousEnd == null ? LocalLog.PENDING : previousEnd.offset();
     }
 }

@@ -11,7 +11,10 @@ import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicIdPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,11 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
 
     abstract @Nullable LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps);
 
+    /** Adds the gaps that depend on the group's position and on its {@code previous} checkpoints. */
+    ConvertedCommit addGroupGaps(ConvertedCommit commit, Supplier<List<ConvertedCommit>> previous) {
+        return commit;
+    }
+
     /** Discards all that was derived from the log in an earlier leader epoch. */
     void discardDerivedState() {}
 
@@ -65,10 +73,45 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
                 ? null
                 : convertOffset(Math.max(0, offset), verdict == CommitEpochCheck.Verdict.STALE ? -1 : leaderEpoch);
         if (result != null && verdict == CommitEpochCheck.Verdict.LOST_TAIL) {
-            return new ConvertedCommit(result.position(), false, result.gaps());
+            return result.toInexact();
         }
         resultPending |= result == null;
         return result;
+    }
+
+    /** An offset beyond the log end belongs to a deleted topic or a lost tail, so it does not advance the position. */
+    final @Nullable ConvertedCommit convertCommit(
+            long offset, int leaderEpoch, long timestampMs, Supplier<List<ConvertedCommit>> previous) {
+        ConvertedCommit result = convertCommit(offset, leaderEpoch, timestampMs);
+        if (result == null) {
+            return null;
+        }
+        long clampedOffset = mayExceedLogEnd(offset, leaderEpoch, previous) ? log.clampToEnd(offset) : Long.MAX_VALUE;
+        if (clampedOffset == LocalLog.PENDING) {
+            resultPending = true;
+            return null;
+        }
+        if (clampedOffset >= offset) {
+            return addGroupGaps(result, previous);
+        }
+        return previous.get().stream()
+                .max(Comparator.comparingLong(commit -> commit.position().offset()))
+                .or(() -> Optional.ofNullable(
+                        convertCommit(log.getStartOffset(), OriginPosition.UNKNOWN_EPOCH, timestampMs)))
+                .map(ConvertedCommit::toInexact)
+                .orElse(null);
+    }
+
+    /** A past epoch has its own end. A group that has read a record of this origin topic needs no lookup per commit. */
+    private boolean mayExceedLogEnd(long offset, int leaderEpoch, Supplier<List<ConvertedCommit>> previous) {
+        if (log.hasReached(offset) || (leaderEpoch >= 0 && leaderEpoch < log.getLeaderEpoch())) {
+            return false;
+        }
+        return leaderEpoch != log.getLeaderEpoch()
+                || previous.get().stream()
+                        .map(ConvertedCommit::position)
+                        .noneMatch(position -> position.leaderEpoch() >= 0
+                                && position.topicId().equals(getPartition().topicId()));
     }
 
     final @Nullable LocalPosition toLocal(OriginPosition position, @Nullable List<OriginGap> gaps) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -108,6 +109,22 @@ public final class SiteTranslator implements OffsetTranslator {
             TopicPartition partition, long offset, int leaderEpoch, long timestampMs) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? null : translator.convertCommit(offset, leaderEpoch, timestampMs);
+    }
+
+    @Override
+    public @Nullable ConvertedCommit convertCommit(
+            TopicPartition partition,
+            long offset,
+            int leaderEpoch,
+            long timestampMs,
+            Supplier<List<ConvertedCommit>> previous) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? null : translator.convertCommit(offset, leaderEpoch, timestampMs, previous);
+    }
+
+    @Override
+    public @Nullable List<OriginGap> findGaps(TopicPartition partition) {
+        return getTranslator(partition) instanceof CopyTranslator translator ? translator.findGaps() : List.of();
     }
 
     @Override

@@ -4,12 +4,15 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -81,8 +84,7 @@ public final class CommitConverter {
         if (commit == null) {
             return false;
         }
-        ConvertedCommit converted =
-                state.confirmTopic(position, offsets) ? convertCommit(position.partition, commit) : null;
+        ConvertedCommit converted = state.confirmTopic(position, offsets) ? convertCommit(position, commit) : null;
         if (converted == null) {
             state.suspendPosition(position);
             return false;
@@ -91,9 +93,15 @@ public final class CommitConverter {
         return true;
     }
 
-    private @Nullable ConvertedCommit convertCommit(TopicPartition partition, PositionState.LocalCommit commit) {
+    private @Nullable ConvertedCommit convertCommit(PositionState position, PositionState.LocalCommit commit) {
+        TopicPartition partition = position.partition;
         if (commit.version().kind() != CheckpointVersion.Kind.SEED) {
-            return offsets.convertCommit(partition, commit.offset(), commit.leaderEpoch(), commit.timestampMs());
+            return offsets.convertCommit(
+                    partition,
+                    commit.offset(),
+                    commit.leaderEpoch(),
+                    commit.timestampMs(),
+                    () -> listPreviousCommits(position));
         }
         Uuid topicId = Objects.requireNonNull(state.getScope().topics().get(partition.topic()))
                 .originId();
@@ -102,5 +110,18 @@ public final class CommitConverter {
         return logEnd == null
                 ? null
                 : offsets.convertCommit(partition, logEnd.offset(), commit.leaderEpoch(), commit.timestampMs());
+    }
+
+    /** Returns the checkpoints that were current before the unconverted commit, except seeds. */
+    private List<ConvertedCommit> listPreviousCommits(PositionState position) {
+        List<Checkpoint> checkpoints = position.getCheckpoints();
+        checkpoints.removeIf(checkpoint -> checkpoint.version().kind() == CheckpointVersion.Kind.SEED);
+        List<CheckpointVersion> current = MergeResult.of(
+                        checkpoints.stream().map(Checkpoint::version).toList(), null)
+                .getCandidates(state.getScope().site());
+        return checkpoints.stream()
+                .filter(checkpoint -> current.contains(checkpoint.version()))
+                .map(Checkpoint::toConvertedCommit)
+                .toList();
     }
 }

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.model;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 
 /** One site's latest position of a group in one partition, with the application's commit metadata. */
 public record Checkpoint(CheckpointVersion version, OriginPosition position, String metadata) {
@@ -25,6 +26,11 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
         return position.topicId().equals(other.position.topicId())
                 && position.leaderEpoch() >= other.position.leaderEpoch()
                 && position.offset() >= other.position.offset();
+    }
+
+    public ConvertedCommit toConvertedCommit() {
+        return new ConvertedCommit(
+                position, version.details().exact(), version.details().gaps());
     }
 
     public String getSite() {

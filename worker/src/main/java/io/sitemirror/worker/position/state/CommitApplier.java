@@ -11,6 +11,7 @@ import io.sitemirror.worker.position.model.VersionVector;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +73,10 @@ public final class CommitApplier {
         boolean rewind = (absent || reset || commit.offset() < position.getCommittedOffset()) && !foreign;
         CheckpointVersion version = assignVersion(position, own, rewind, disregarded, foreign, timestampMs);
         CommitDetails details = version.details();
+        // Compaction can remove the subscription that preceded a replayed commit.
         List<String> patterns = position.group.getTopicsToSeed().contains(position.partition.topic())
                 ? position.group.getPatterns()
-                : details.patterns();
+                : Objects.requireNonNullElse(own, version).details().patterns();
         version =
                 state.internVersion(version.withDetails(new CommitDetails(patterns, details.exact(), details.gaps())));
         if (rewind || (commit.leaderEpoch() < 0 && commit.offset() != position.getCommittedOffset())) {

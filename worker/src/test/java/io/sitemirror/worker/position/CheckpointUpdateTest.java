@@ -1,0 +1,72 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.testing.TestConfigs;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Checkpoints that change without a commit. */
+class CheckpointUpdateTest extends CommitScenario {
+    @Test
+    void rebuiltSiteGetsThePositionOfARemovedSite() {
+        removeHarborAfterItsCommit();
+
+        east.stopSite();
+        east.coordinator.truncateLog(GROUP, 0);
+        east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(0);
+        east.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertPositions(300, 300, 300);
+    }
+
+    @Test
+    void adoptedPositionDoesNotHoldBackALaterCommit() {
+        removeHarborAfterItsCommit();
+
+        commitAndWait(east, 400);
+        restartWorkers(north);
+        mesh.advanceSeconds(10);
+
+        assertPositions(400, 400, 300);
+    }
+
+    @Test
+    void checkpointGetsTheDivergenceThatItsCopyFindsLater() {
+        commitAndWait(east, 300);
+        OriginPosition position = findCheckpointOfEast().position();
+        OriginPosition divergence = new OriginPosition(position.topicId(), 0, 150);
+
+        east.copyGaps = List.of(new OriginGap(new OriginPosition(position.topicId(), 0, 1_000), divergence));
+        restartWorkers(east);
+
+        assertThat(findCheckpointOfEast().version().details().gaps())
+                .containsExactly(new OriginGap(position, divergence));
+    }
+
+    private Checkpoint findCheckpointOfEast() {
+        return getRunningShards(north).stream()
+                .flatMap(shard -> shard.state.getPositions(north.getPartition(ORIGIN)).stream())
+                .findFirst()
+                .orElseThrow()
+                .findCheckpoint("east");
+    }
+
+    private void removeHarborAfterItsCommit() {
+        commitAndWait(harbor, 300);
+        mesh.advanceSeconds(10);
+        harbor.stopSite();
+        mesh.config.set(TestConfigs.parse("""
+                sites:
+                  east: {bootstrap.servers: "127.0.0.1:2", workers: ["127.0.0.1:12"]}
+                  north: {bootstrap.servers: "127.0.0.1:3", workers: ["127.0.0.1:13"]}
+                tls: {enabled: false}
+                """));
+        mesh.advanceSeconds(5);
+    }
+}
