@@ -424,6 +424,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         RecordSelection records =
                 queue.selectRecords(Math.min(batchSizeLimit, settings.topic().maxMessageBytes()));
         lastBatch = new BatchSummary(records.getRecordCount(), records.getSize(), records.hasKeylessRecord());
+        if (records.hasRecordWithoutTimestamp()) {
+            context.requirements().requireRetentionMargin(partition.topic());
+        }
         log.appendRecords(records);
     }
 

@@ -35,6 +35,7 @@ final class RecordSelection implements PendingRecords {
     private int recordCount;
     private boolean hasKeylessRecord;
     private boolean hasNegativeTimestamp;
+    private boolean hasRecordWithoutTimestamp;
     private long maxTimestamp = -1;
 
     /** Creates a selection of up to {@code maxSize} bytes before compression, or of one larger record. */
@@ -60,6 +61,7 @@ final class RecordSelection implements PendingRecords {
             codec = block.codec();
             recordCount++;
             hasKeylessRecord |= !records.hasKey(index);
+            hasRecordWithoutTimestamp |= records.getTimestamp(index) < 0;
             size += recordSize;
             maxTimestamp = Math.max(maxTimestamp, records.getTimestamp(index));
         }
@@ -84,6 +86,11 @@ final class RecordSelection implements PendingRecords {
     @Override
     public long getMaxTimestamp() {
         return maxTimestamp;
+    }
+
+    @Override
+    public boolean hasRecordWithoutTimestamp() {
+        return hasRecordWithoutTimestamp;
     }
 
     @Override

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param keptLimits the stored result of {@link CopyRetention#getKeptLimits}
  * @param overrides from {@code topics.overrides}
  * @param requiredBatchSize the largest batch that the copy has rejected, or 0
+ * @param hasRetentionMargin whether the copy needs {@link CopyRetention#TIMESTAMP_MARGIN}
  * @param rejectedNames the optional configs that the target does not accept, and {@code max.message.bytes} if it does
  *     not accept the headroom
  */
@@ -24,6 +25,7 @@ public record CopyInputs(
         Map<String, String> overrides,
         RecordGrowth growth,
         int requiredBatchSize,
+        boolean hasRetentionMargin,
         Compaction compaction,
         Bound bound,
         Set<String> rejectedNames) {
@@ -36,6 +38,7 @@ public record CopyInputs(
                 overrides,
                 RecordGrowth.UNKNOWN,
                 0,
+                false,
                 Compaction.NORMAL,
                 Bound.UNCHANGED,
                 Set.of());

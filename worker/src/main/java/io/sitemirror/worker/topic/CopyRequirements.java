@@ -7,4 +7,7 @@ public interface CopyRequirements {
 
     /** Suspends the copy's compaction until about a minute after the last call. */
     void requireKeylessRecords(String copyName);
+
+    /** Adds {@link CopyRetention#TIMESTAMP_MARGIN} to the copy's {@code retention.ms}. */
+    void requireRetentionMargin(String copyName);
 }

@@ -36,6 +36,12 @@ public final class CopyRetention {
             DELETE_RETENTION_MS_CONFIG,
             MIN_COMPACTION_LAG_MS_CONFIG);
 
+    /**
+     * A record without a timestamp expires with the newest entry before it. The sink keeps that entry younger than half of
+     * this time, and the copy retains for this much longer than its origin.
+     */
+    public static final Duration TIMESTAMP_MARGIN = Duration.ofMinutes(10);
+
     private static final long UNLIMITED = Long.MAX_VALUE;
     private static final long COMPACTED = 0;
     private static final long DEFAULT_RETENTION_MS = Duration.ofDays(7).toMillis();
@@ -76,6 +82,7 @@ public final class CopyRetention {
                     RETENTION_BYTES_CONFIG,
                     scaleSizeLimit(inputs.origin().configs(), selectGrowthFactor(), UNMEASURED_GROWTH_BYTES));
         }
+        originLimits.put(RETENTION_MS_CONFIG, addMargin(getLimit(originLimits, RETENTION_MS_CONFIG)));
         originLimits.forEach((name, limit) -> limits.put(name, selectLimit(name, limit)));
         long originRetentionMs = getLimit(originLimits, RETENTION_MS_CONFIG);
         boundMs = getRetentionMs() < originRetentionMs ? OptionalLong.of(getRetentionMs()) : OptionalLong.empty();
@@ -223,12 +230,22 @@ public final class CopyRetention {
 
     private boolean isDerivedLimit(String name, long limit, Map<String, String> originConfigs) {
         long originLimit = parseLimit(overlayConfigs(originConfigs), name);
-        if (limit == originLimit || limit == boundLimit(name, originLimit)) {
+        if (limit == originLimit
+                || limit == boundLimit(name, originLimit)
+                || (name.equals(RETENTION_MS_CONFIG) && limit == addMargin(originLimit))) {
             return true;
         }
         return name.equals(RETENTION_BYTES_CONFIG)
                 ? findGrowthFactor(limit, originConfigs).isPresent()
                 : name.equals(CLEANUP_POLICY_CONFIG) && inputs.compaction() == CopyInputs.Compaction.RESUMING;
+    }
+
+    private long addMargin(long retentionMs) {
+        return inputs.hasRetentionMargin()
+                        && !inputs.overrides().containsKey(RETENTION_MS_CONFIG)
+                        && retentionMs < MAX_FINITE_RETENTION_MS
+                ? retentionMs + TIMESTAMP_MARGIN.toMillis()
+                : retentionMs;
     }
 
     /** Limits the retention time if the origin frees its disks by a mechanism that the copy lacks. */
@@ -238,7 +255,8 @@ public final class CopyRetention {
         }
         if (lacksTieredStorage()) {
             long localRetentionMs = CopyConfigs.getNumber(inputs.origin().configs(), LOCAL_LOG_RETENTION_MS_CONFIG, 0);
-            return Math.min(limit, Math.max(localRetentionMs, DEFAULT_RETENTION_MS));
+            long maxLimit = Math.max(localRetentionMs, DEFAULT_RETENTION_MS);
+            return limit <= addMargin(maxLimit) ? limit : maxLimit;
         }
         // Kafka Streams purges these topics with DeleteRecords.
         return limit == UNLIMITED && inputs.origin().name().endsWith("-repartition") ? DEFAULT_RETENTION_MS : limit;

@@ -9,4 +9,7 @@ public final class IgnoredCopyRequirements implements CopyRequirements {
 
     @Override
     public void requireKeylessRecords(String copyName) {}
+
+    @Override
+    public void requireRetentionMargin(String copyName) {}
 }

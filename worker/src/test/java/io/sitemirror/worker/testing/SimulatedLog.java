@@ -125,6 +125,15 @@ public final class SimulatedLog {
                 .toList();
     }
 
+    /** Returns the largest timestamp up to {@code offset}. Retention deletes that offset no earlier than this entry. */
+    public long getMaxTimestampUpTo(long offset) {
+        return entries.stream()
+                .filter(entry -> entry.batch().baseOffset() <= offset)
+                .mapToLong(Entry::timestamp)
+                .max()
+                .orElse(-1);
+    }
+
     /** Appends {@code records} without a producer ID, assigns their offsets, and returns the first. */
     public long appendRecords(List<LogRecord> records) {
         return addRecords(

@@ -62,6 +62,7 @@ class CopyConfigsTest {
                 Map.of(),
                 new RecordGrowth(1_000, 1.05),
                 0,
+                false,
                 CopyInputs.Compaction.NORMAL,
                 CopyInputs.Bound.UNCHANGED,
                 Set.of()));
@@ -69,10 +70,33 @@ class CopyConfigsTest {
         assertThat(retention.toConfigs()).containsEntry("retention.bytes", "1397935505");
     }
 
+    @Test
+    void copyWithARetentionMarginFollowsItsOrigin() {
+        Map<String, String> hour = Map.of("retention.ms", "3600000");
+        Map<String, String> configs = updateCopy(deriveNewConfigs(hour), hour, hour, Map.of(), true);
+        assertThat(configs).containsEntry("retention.ms", "4200000");
+
+        assertThat(updateCopy(configs, hour, Map.of("retention.ms", "60000"), Map.of(), true))
+                .containsEntry("retention.ms", "660000");
+        assertThat(updateCopy(configs, hour, Map.of("retention.ms", "-1"), Map.of(), true))
+                .containsEntry("retention.ms", "-1");
+        assertThat(updateCopy(configs, hour, hour, Map.of("retention.ms", "5"), true))
+                .containsEntry("retention.ms", "5");
+    }
+
     /** Returns the effective configs of a copy after its origin's have changed. */
     private static Map<String, String> followOrigin(
             Map<String, String> previousConfigs, Map<String, String> originConfigs, Map<String, String> overrides) {
-        Map<String, String> configs = new HashMap<>(deriveNewConfigs(previousConfigs));
+        return updateCopy(deriveNewConfigs(previousConfigs), previousConfigs, originConfigs, overrides, false);
+    }
+
+    private static Map<String, String> updateCopy(
+            Map<String, String> currentConfigs,
+            Map<String, String> previousConfigs,
+            Map<String, String> originConfigs,
+            Map<String, String> overrides,
+            boolean hasRetentionMargin) {
+        Map<String, String> configs = new HashMap<>(currentConfigs);
         configs.putAll(CopyConfigs.computeExpected(new CopyInputs(
                 createOrigin(originConfigs),
                 configs,
@@ -81,6 +105,7 @@ class CopyConfigsTest {
                 overrides,
                 RecordGrowth.UNKNOWN,
                 0,
+                hasRetentionMargin,
                 CopyInputs.Compaction.NORMAL,
                 CopyInputs.Bound.UNCHANGED,
                 Set.of())));

@@ -10,10 +10,12 @@ import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.sink.status.PartitionProblems;
+import io.sitemirror.worker.topic.CopyRetention;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
@@ -52,6 +54,9 @@ public final class FencedLog implements AppendListener {
 
     /** An idle log is read at this interval, which finds foreign records and truncations. */
     private static final Duration IDLE_SCAN_INTERVAL = Duration.ofMinutes(10);
+    /** A backfill gets a marker after this time, so that retention spares it until the groups' positions are scanned. */
+    private static final Duration MAX_NEWEST_ENTRY_AGE = Duration.ofDays(1);
+
     /** The time within which a committed marker is normally readable. */
     private static final Duration MARKER_DELAY = Duration.ofMillis(500);
 
@@ -97,6 +102,10 @@ public final class FencedLog implements AppendListener {
     private boolean unreadEntriesRemoved;
     private long operationStartNanos;
     private long renewalNanos;
+
+    /** The time of the log's largest known timestamp. Retention deletes no later record before that entry. */
+    private long newestEntryNanos;
+
     private List<Cancellable> renewals = List.of();
     private Cancellable scan = () -> {};
     /** The batch that is in flight or may have been appended. */
@@ -135,6 +144,7 @@ public final class FencedLog implements AppendListener {
         verifiedLeaderEpoch = end.leaderEpoch();
         operationStartNanos = fenceStartNanos;
         renewalNanos = fenceStartNanos;
+        newestEntryNanos = fenceNanos;
     }
 
     /** Returns whether the log may differ from what is known here. */
@@ -160,7 +170,8 @@ public final class FencedLog implements AppendListener {
         long nowNanos = scheduler.getNanoTime();
         Duration delay =
                 predecessors.fenced() ? Duration.ZERO : UNFENCED_PREDECESSOR_DELAY.minusNanos(nowNanos - fenceNanos);
-        boolean recent = isRecent(records.getMaxTimestamp());
+        boolean markerRequired = needsRetentionMarker(records);
+        boolean recent = !markerRequired && isRecent(records.getMaxTimestamp());
         if (delay.toNanos() > 0) {
             scan = scheduler.schedule(delay, this::verifyLog);
         } else if (unreadEntriesRemoved) {
@@ -171,9 +182,13 @@ public final class FencedLog implements AppendListener {
             listener.onFailure(new TimeoutException(
                     "The shard needs a new producer ID, which requires all of its partitions to be writable."));
         } else if (!claimed && !isBackfilling() && !recent) {
-            switchProducer(scope.session().getBackfillWriter(primary.producerId(), primary.epoch()), primary);
+            switchToBackfillId();
         } else if (isBackfilling() && producer.epoch() != 0) {
             scope.restartProducerSession("needs an unused backfill ID");
+        } else if (markerRequired && claimed) {
+            scope.restartProducerSession("needs a new claim marker before records without a recent timestamp");
+        } else if (markerRequired) {
+            switchToBackfillId();
         } else {
             if (nextSequence == 0 || sequenceShared) {
                 scope.session().markWritten(scope.appender().getPartition().topicPartition());
@@ -302,6 +317,24 @@ public final class FencedLog implements AppendListener {
         }
     }
 
+    private boolean needsRetentionMarker(PendingRecords records) {
+        Duration maxAge = records.hasRecordWithoutTimestamp()
+                ? CopyRetention.TIMESTAMP_MARGIN.dividedBy(2)
+                : MAX_NEWEST_ENTRY_AGE;
+        return getNewestEntryAgeNanos(records) > maxAge.toNanos();
+    }
+
+    /** Returns the age of the largest timestamp among the log and {@code records}. */
+    private long getNewestEntryAgeNanos(PendingRecords records) {
+        long recordAgeMs = scheduler.getCurrentTimeMillis() - records.getMaxTimestamp();
+        return Math.min(
+                scheduler.getNanoTime() - newestEntryNanos, TimeUnit.MILLISECONDS.toNanos(Math.max(0, recordAgeMs)));
+    }
+
+    private void switchToBackfillId() {
+        switchProducer(scope.session().getBackfillWriter(primary.producerId(), primary.epoch()), primary);
+    }
+
     /** Writes and reads a marker of {@code writer}, whose identity then writes the batches. */
     private void switchProducer(MarkerWriter writer, ProducerIdentity newPrimary) {
         GapScan gapScan = startScan(newPrimary, claimed, result -> {
@@ -310,6 +343,7 @@ public final class FencedLog implements AppendListener {
                 nextSequence = 0;
             }
             primary = newPrimary;
+            newestEntryNanos = scheduler.getNanoTime();
             claimed = false;
             startingOwnEpoch = false;
             sequenceShared = false;
@@ -362,6 +396,7 @@ public final class FencedLog implements AppendListener {
 
     private void completeBatch(long baseOffset) {
         ProduceBatch batch = requireNonNull(pendingBatch);
+        newestEntryNanos = scheduler.getNanoTime() - getNewestEntryAgeNanos(requireNonNull(pendingRecords));
         pendingBatch = null;
         pendingRecords = null;
         sequenceShared = false;

@@ -10,6 +10,9 @@ public interface PendingRecords {
 
     long getMaxTimestamp();
 
+    /** Returns whether a record has a negative timestamp, which Kafka takes for none. */
+    boolean hasRecordWithoutTimestamp();
+
     /** Returns whether {@code batch} has exactly these records. */
     boolean matchesBatch(LogBatch batch);
 

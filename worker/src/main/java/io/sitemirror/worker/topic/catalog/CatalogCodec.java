@@ -65,6 +65,8 @@ final class CatalogCodec {
             message.getRequiredBatchSizeBuilder().setName(size.name()).setSizeInBytes(size.sizeInBytes());
         } else if (entry instanceof CompactionSuspension suspension) {
             message.getCompactionSuspensionBuilder().setName(suspension.name()).setNonce(suspension.nonce());
+        } else if (entry instanceof CatalogEntry.RetentionMargin margin) {
+            message.setRetentionMargin(margin.name());
         } else if (entry instanceof KeptLimits kept) {
             message.getKeptLimitsBuilder()
                     .setName(kept.name())
@@ -128,6 +130,7 @@ final class CatalogCodec {
                         message.getKeptLimits().getName(),
                         TopicIds.fromProto(message.getKeptLimits().getTopicId()),
                         Map.copyOf(message.getKeptLimits().getLimitsMap()));
+            case RETENTION_MARGIN -> new CatalogEntry.RetentionMargin(message.getRetentionMargin());
             case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
         };
     }

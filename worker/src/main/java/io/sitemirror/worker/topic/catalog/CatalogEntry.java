@@ -17,6 +17,8 @@ public sealed interface CatalogEntry {
 
     String VERSION_2_KEY_PREFIX = "v2/";
 
+    String VERSION_3_KEY_PREFIX = "v3/";
+
     String getKey();
 
     /** A proposal for the cluster's alias and shard count. The first is valid; {@code nonce} prevents its compaction. */
@@ -146,6 +148,14 @@ public sealed interface CatalogEntry {
         @Override
         public String getKey() {
             return toKey(name);
+        }
+    }
+
+    /** A copy has received a record without a timestamp. */
+    record RetentionMargin(String name) implements CatalogEntry {
+        @Override
+        public String getKey() {
+            return VERSION_3_KEY_PREFIX + "retention-margin/" + name;
         }
     }
 }

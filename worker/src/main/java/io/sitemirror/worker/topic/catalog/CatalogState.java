@@ -66,6 +66,10 @@ public record CatalogState(Map<String, CatalogEntry> entries) {
         return (CompactionSuspension) entries.get(CompactionSuspension.toKey(name));
     }
 
+    public boolean hasRetentionMargin(String name) {
+        return contains(new CatalogEntry.RetentionMargin(name));
+    }
+
     boolean contains(CatalogEntry entry) {
         return entry.equals(entries.get(entry.getKey()));
     }

@@ -149,6 +149,13 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
     }
 
     @Override
+    public void requireRetentionMargin(String copyName) {
+        if (!state.hasRetentionMargin(copyName)) {
+            pendingEntries.add(new CatalogEntry.RetentionMargin(copyName));
+        }
+    }
+
+    @Override
     public void close() {
         thread.close();
     }
@@ -215,7 +222,9 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
         String key = record.key() == null ? "" : new String(record.key(), StandardCharsets.UTF_8);
         if (record.value() == null) {
             entries.remove(key);
-        } else if (key.startsWith(CatalogEntry.KEY_PREFIX) || key.startsWith(CatalogEntry.VERSION_2_KEY_PREFIX)) {
+        } else if (key.startsWith(CatalogEntry.KEY_PREFIX)
+                || key.startsWith(CatalogEntry.VERSION_2_KEY_PREFIX)
+                || key.startsWith(CatalogEntry.VERSION_3_KEY_PREFIX)) {
             try {
                 CatalogEntry entry = CatalogCodec.decodeEntry(record.value());
                 entries.put(entry.getKey(), entry);

@@ -177,6 +177,7 @@ final class CopyConfigurator {
                         exports.getOrDefault(origin.site(), SiteExports.EMPTY).getRecordSizes(origin.name()),
                         recordSizes.getSizes().getOrDefault(name, List.of())),
                 context.store().getState().getRequiredBatchSize(name),
+                context.store().getState().hasRetentionMargin(name),
                 suspensions.getCompaction(name),
                 unreadRecords.getBound(name),
                 rejectedConfigs.getOmittedNames(name));

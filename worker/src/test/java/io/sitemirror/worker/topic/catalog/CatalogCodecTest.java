@@ -32,6 +32,7 @@ class CatalogCodecTest {
                 new CatalogEntry.ListingComplete(),
                 new CatalogEntry.RequiredBatchSize("north.orders", 5),
                 new CatalogEntry.CompactionSuspension("north.orders", 7),
+                new CatalogEntry.RetentionMargin("north.orders"),
                 new CatalogEntry.KeptLimits("north.orders", new Uuid(1, 2), Map.of("retention.ms", Long.MAX_VALUE)),
                 new CatalogEntry.Adoption(
                         "north.orders",
@@ -55,6 +56,7 @@ class CatalogCodecTest {
         boolean needsVersion2 = entry instanceof CatalogEntry.RequiredBatchSize
                 || entry instanceof CatalogEntry.CompactionSuspension
                 || entry instanceof CatalogEntry.KeptLimits;
-        assertThat(entry.getKey()).startsWith(needsVersion2 ? "v2/" : "v1/");
+        assertThat(entry.getKey())
+                .startsWith(entry instanceof CatalogEntry.RetentionMargin ? "v3/" : needsVersion2 ? "v2/" : "v1/");
     }
 }
