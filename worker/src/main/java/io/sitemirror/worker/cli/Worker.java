@@ -18,6 +18,7 @@ import io.sitemirror.worker.offsetsync.service.OffsetSyncs;
 import io.sitemirror.worker.position.CheckpointService;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.PositionsClient;
+import io.sitemirror.worker.progress.MissingCopyTracker;
 import io.sitemirror.worker.progress.ProgressLog;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -64,6 +65,7 @@ final class Worker {
             NettyTransport transport,
             GroupMembership membership,
             ObservableValue<TopicCatalog> catalog,
+            TopicManager topics,
             InternalTopics internalTopics) {}
 
     private final ProblemRegistry problems = new ProblemRegistry();
@@ -100,7 +102,7 @@ final class Worker {
         GroupMembership membership =
                 GroupMembership.start(site, self, config, clients, transport, catalogStore, problems, warmUp);
         register(LinkBudgets.start(site, config, transport, transport.getPacers(), membership, problems));
-        register(TopicManager.start(
+        TopicManager topics = register(TopicManager.start(
                 site,
                 config,
                 clients,
@@ -155,6 +157,7 @@ final class Worker {
                         transport,
                         membership,
                         catalog,
+                        topics,
                         internalTopics));
 
         components.push(() -> handOverShards(membership));
@@ -183,8 +186,14 @@ final class Worker {
                 checkpoints.getStatus(),
                 transport.getTraffic(),
                 source.getUnsent());
-        ProgressLog progress =
-                ProgressLog.start(site, shared.logClients(), shared.internalTopics(), membership, sampler);
+        MissingCopyTracker missingCopies =
+                new MissingCopyTracker(site, membership, config, shared.catalog(), shared.topics()::getExports);
+        ProgressLog progress = ProgressLog.start(
+                site,
+                shared.logClients(),
+                shared.internalTopics(),
+                membership,
+                () -> missingCopies.adjustSample(sampler.get()));
         WorkerReporter reporter = new WorkerReporter(progress::createSample, problems);
         StatusService status = new StatusService(site, config, transport, membership, reporter);
         PositionsClient positions = new PositionsClient(transport, site, List.of(addresses.advertised()));

@@ -6,6 +6,7 @@ import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.progress.ProgressKey.Kind;
 import io.sitemirror.worker.status.StoredAges;
 import io.sitemirror.worker.status.WorkerSample;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,10 +121,16 @@ final class ProgressTracker {
             return ages;
         }
 
+        /** The leader owns one more shard of records, which stands for the partitions without a copy. */
         private List<WorkerInfo> getOwners(Kind kind, String remoteSite) {
-            return kind == Kind.POSITIONS
-                    ? assignment.positionOwners()
-                    : assignment.sinkOwners().getOrDefault(remoteSite, List.of());
+            if (kind == Kind.POSITIONS) {
+                return assignment.positionOwners();
+            }
+            List<WorkerInfo> owners = new ArrayList<>(assignment.sinkOwners().getOrDefault(remoteSite, List.of()));
+            if (!owners.isEmpty()) {
+                owners.add(assignment.leader());
+            }
+            return owners;
         }
 
         private @Nullable Ownership findOwnership(ProgressKey key) {

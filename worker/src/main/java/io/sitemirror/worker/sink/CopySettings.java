@@ -2,8 +2,6 @@ package io.sitemirror.worker.sink;
 
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.topic.RemoteTopic;
-import java.util.Map;
-import org.apache.kafka.common.config.TopicConfig;
 
 /**
  * What the catalog and the configuration say about one copy.
@@ -12,20 +10,7 @@ import org.apache.kafka.common.config.TopicConfig;
  */
 record CopySettings(RemoteTopic topic, boolean paused, StartPosition start, long retentionMs) {
     static CopySettings create(RemoteTopic topic, boolean paused, StartPosition start) {
-        Map<String, String> configs = topic.origin().configs();
-        long retentionMs = parseRetention(configs.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1"));
-        boolean deletes = configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE)
-                .contains(TopicConfig.CLEANUP_POLICY_DELETE);
-        return new CopySettings(topic, paused, start, deletes && retentionMs >= 0 ? retentionMs : Long.MAX_VALUE);
-    }
-
-    /** The value comes from another site and stays in the catalog, so an exception would recur at each start. */
-    private static long parseRetention(String value) {
-        try {
-            return Long.parseLong(value.strip());
-        } catch (NumberFormatException e) {
-            return -1;
-        }
+        return new CopySettings(topic, paused, start, topic.origin().getRetentionMs());
     }
 
     /** Returns whether records of {@code partition} should be requested from the origin. */

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.topic;
 
 import java.util.Map;
+import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 
@@ -12,6 +13,16 @@ import org.apache.kafka.common.config.TopicConfig;
 public record OriginTopic(String site, String name, Uuid topicId, int partitionCount, Map<String, String> configs) {
     public boolean isCompacted() {
         return isCompactionPolicy(configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, ""));
+    }
+
+    /** Returns the retention time, or {@link Long#MAX_VALUE} if it is unlimited. */
+    public long getRetentionMs() {
+        // The value comes from another site and stays in the catalog, so an exception would recur at each start.
+        long retentionMs = NumberUtils.toLong(
+                configs.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1").strip(), -1);
+        boolean deletes = configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE)
+                .contains(TopicConfig.CLEANUP_POLICY_DELETE);
+        return deletes && retentionMs >= 0 ? retentionMs : Long.MAX_VALUE;
     }
 
     public static boolean isCompactionPolicy(String cleanupPolicy) {

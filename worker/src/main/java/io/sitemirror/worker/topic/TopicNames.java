@@ -55,6 +55,13 @@ public final class TopicNames {
         return Optional.empty();
     }
 
+    /** Returns whether {@code config} lets the site {@code target} copy {@code origin}. */
+    public static boolean isCopiedTo(MirrorConfig config, String target, OriginTopic origin) {
+        return config.sites().containsKey(origin.site())
+                && config.hasFlow(origin.site(), target, origin.name())
+                && findExclusion(config, origin.site(), origin.name()).isEmpty();
+    }
+
     static boolean isLegal(String name) {
         return LEGAL_NAME.matcher(name).matches();
     }

@@ -9,19 +9,6 @@ import org.junit.jupiter.api.Test;
 
 class OpenStatusBugsTest {
     @Test
-    void readinessNamesACopyThatCannotBeCreated() {
-        Readiness readiness = assessSite(0, Map.of("topic_name_collision", 1));
-
-        expectFailure(
-                "uncopied-topic-reported-complete",
-                "reasons",
-                () -> assertThat(readiness.getFailures().size()
-                                + readiness.getExclusions().size())
-                        .as("reasons")
-                        .isPositive());
-    }
-
-    @Test
     void siteWhoseOnlyCopyIsStalledIsNotReady() {
         Readiness readiness = assessSite(1, Map.of());
 

@@ -136,10 +136,7 @@ final class CopyReconciler {
     }
 
     private boolean isAcceptedBy(MirrorConfig config, OriginTopic origin) {
-        return config.sites().containsKey(origin.site())
-                && config.hasFlow(origin.site(), context.site(), origin.name())
-                && TopicNames.findExclusion(config, origin.site(), origin.name())
-                        .isEmpty();
+        return TopicNames.isCopiedTo(config, context.site(), origin);
     }
 
     private static @Nullable RemoteTopic findWritableCopy(CatalogState state, String name) {

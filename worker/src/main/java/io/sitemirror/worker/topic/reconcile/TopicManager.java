@@ -109,6 +109,11 @@ public final class TopicManager implements AutoCloseable {
         return manager;
     }
 
+    /** Returns the last exports that this worker has received as the leader, by site. Thread-safe. */
+    public Map<String, SiteExports> getExports() {
+        return subscriptions.getExports();
+    }
+
     @Override
     public void close() {
         observers.forEach(Cancellable::cancel);
