@@ -35,9 +35,13 @@ public final class SimulatedBrokers {
         this.cluster = cluster;
     }
 
+    /** Ignores the random suffix of a claim ID, which no seed determines. */
     public static TopicPartition getTransactionPartition(String transactionalId) {
-        return new TopicPartition(
-                TRANSACTION_TOPIC, Math.abs(transactionalId.hashCode() % TRANSACTION_PARTITION_COUNT));
+        int suffixIndex = transactionalId.indexOf(".claim-");
+        int hash = suffixIndex < 0
+                ? transactionalId.hashCode()
+                : (transactionalId.substring(0, suffixIndex) + ".claim").hashCode();
+        return new TopicPartition(TRANSACTION_TOPIC, Math.abs(hash % TRANSACTION_PARTITION_COUNT));
     }
 
     /** Places all replicas at random on {@code count} brokers. The default is one broker. */

@@ -7,7 +7,6 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +37,7 @@ public final class SimulatedTransactionCoordinator {
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(20);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
 
-    private final Map<String, Transaction> transactions = new HashMap<>();
+    private final Map<String, Transaction> transactions = new LinkedHashMap<>();
     private final List<Runnable> droppedMarkers = new ArrayList<>();
     private final SimulatedCluster cluster;
     private long nextProducerId = 1_000;
