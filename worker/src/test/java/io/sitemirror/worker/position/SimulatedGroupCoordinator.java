@@ -32,6 +32,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,9 @@ final class SimulatedGroupCoordinator {
 
     /** The coordinators handle one TxnOffsetCommit request at a time, and each takes this long. */
     Duration serviceTime = Duration.ZERO;
+
+    /** A larger request exceeds the {@code max.message.bytes} of {@code __consumer_offsets}. */
+    int maxRequestOffsetCount = Integer.MAX_VALUE;
 
     private long busyUntilNanos = Long.MIN_VALUE;
 
@@ -262,6 +266,10 @@ final class SimulatedGroupCoordinator {
     private Map<TopicPartition, KafkaException> appendTranslations(
             ProducerIdentity producer, String group, Map<TopicPartition, OffsetAndMetadata> commits) {
         pendingVerifications.remove(producer);
+        if (commits.size() > maxRequestOffsetCount) {
+            return commits.keySet().stream()
+                    .collect(Collectors.toMap(partition -> partition, partition -> new UnknownServerException()));
+        }
         if (unauthorizedGroups.contains(group)) {
             return commits.keySet().stream()
                     .collect(Collectors.toMap(

@@ -34,6 +34,7 @@ public final class MapRecovery implements Cancellable {
     private final long maxEndOffset;
     private final Consumer<OffsetMapBuilder> onRecovered;
     private long copiedEndOffset = Long.MAX_VALUE;
+    private boolean endsWithMarker;
     private boolean skipsLongInterval;
     private boolean cancelled;
 
@@ -55,6 +56,11 @@ public final class MapRecovery implements Cancellable {
         copiedEndOffset = offset;
     }
 
+    /** Records that the last recovered offset holds the caller's marker. A map with a record there predates a restore. */
+    public void expectFinalMarker() {
+        endsWithMarker = true;
+    }
+
     /** Leaves a long interval after the stored map unmapped, for a map that may be far behind the log. */
     public void skipLongInterval() {
         skipsLongInterval = true;
@@ -69,6 +75,8 @@ public final class MapRecovery implements Cancellable {
             long endOffset = Math.min(maxEndOffset, epochEnd.offset());
             if (endOffset < 0) {
                 scheduleRetry(storedMap);
+            } else if (endsWithMarker && storedEpoch == leaderEpoch && storedMap.getRecordsEndOffset() >= endOffset) {
+                verifyLastRange(storedMap, logStartOffset, endOffset, endOffset);
             } else if (storedEpoch < 0 || storedEpoch == leaderEpoch) {
                 replayHeaders(storedMap, logStartOffset, endOffset, endOffset);
             } else {

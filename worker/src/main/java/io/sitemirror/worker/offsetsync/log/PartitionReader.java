@@ -91,7 +91,7 @@ public final class PartitionReader {
     }
 
     /** See {@link LogReader#findEpochEnd}. */
-    void lookUpEpochEnd(int leaderEpoch, Consumer<LogPosition> onResult) {
+    public void lookUpEpochEnd(int leaderEpoch, Consumer<LogPosition> onResult) {
         startLookup(
                 onResult,
                 callback ->

@@ -16,6 +16,7 @@ import io.sitemirror.worker.offsetsync.map.LastRecord;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
 import io.sitemirror.worker.offsetsync.map.SyncProgress;
+import io.sitemirror.worker.offsetsync.map.SyncVersion;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -26,6 +27,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,6 +49,7 @@ public final class BatchingSyncRecorder implements SyncRecorder {
     /** Final snapshots that may not be in the store yet when this worker fences their partitions again. */
     private final Map<CopyId, OffsetMap> closedMaps = new HashMap<>();
 
+    private final Map<CopyId, RestoredCopyCheck> restoreChecks = new HashMap<>();
     private final BitSet loadedShards = new BitSet();
     private Predicate<RemoteTopic> startsAtEarliest = topic -> false;
 
@@ -55,6 +58,14 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         this.reader = reader;
         this.store = store;
         this.problems = problems;
+        store.getIndex().addListener((changedCopies, extendedCopies) -> {
+            if (!changedCopies.isEmpty()) {
+                scheduler.execute(() -> changedCopies.stream()
+                        .map(restoreChecks::get)
+                        .filter(Objects::nonNull)
+                        .forEach(RestoredCopyCheck::checkStoredMap));
+            }
+        });
     }
 
     /** Sets the topics whose start position need not be stored, because it is the origin's log start. */
@@ -215,11 +226,13 @@ public final class BatchingSyncRecorder implements SyncRecorder {
                     fence.offset() + 1,
                     onRecovered);
             recovery.ignoreHeadersFrom(copiedEndOffset);
+            recovery.expectFinalMarker();
             return recovery;
         }
     }
 
-    private final class OpenPartition implements PartitionRecorder {
+    private final class OpenPartition implements PartitionRecorder, RestoredCopyCheck.Owner {
+        private final RestoredCopyCheck restoreCheck;
         private final Takeover takeover;
         private final int shard;
         private final long recoveredRecordsEndOffset;
@@ -248,6 +261,24 @@ public final class BatchingSyncRecorder implements SyncRecorder {
             this.builder = builder;
             this.storedEndOffset = getLatestMap(copy).progress().copyEndOffset();
             this.reportedEndOffset = fenceOffset;
+            this.restoreCheck = new RestoredCopyCheck(
+                    new PartitionReader(scheduler, reader, takeover.partition, problems), store, this);
+        }
+
+        @Override
+        public SyncVersion getNextVersion() {
+            return new SyncVersion(fenceLeaderEpoch, fenceOffset, 0, sequence);
+        }
+
+        @Override
+        public long getRecordsEndOffset() {
+            return builder.build(fenceLeaderEpoch, fenceOffset, sequence).getRecordsEndOffset();
+        }
+
+        @Override
+        public void rewriteSnapshot() {
+            closedMaps.remove(copy);
+            writeSnapshot();
         }
 
         @Override
@@ -329,6 +360,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         @Override
         public void close() {
             takeover.stopRecovery();
+            restoreCheck.cancel();
+            restoreChecks.remove(copy, restoreCheck);
             if (snapshotOutdated) {
                 OffsetMap map = writeSnapshot();
                 closedMaps.put(copy, map);
@@ -338,6 +371,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
 
         private void startStoring() {
             provisional = false;
+            restoreChecks.put(copy, restoreCheck);
+            restoreCheck.checkStoredMap();
             OffsetMap map = writeSnapshot();
             RemoteTopic topic = store.getCatalog().remoteTopics().get(takeover.partition.topic());
             if (topic != null && topic.origin().isCompacted()) {

@@ -166,6 +166,11 @@ public final class SyncStore {
         });
     }
 
+    /** Makes every worker discard the syncs of {@code copy}, whatever their version. */
+    void deleteSyncs(int shard, CopyId copy) {
+        scheduler.execute(() -> getWriter(shard).writeTombstones(copy, archive.getSlots(copy)));
+    }
+
     /** One task appends to all shards, so that they share one request per broker. */
     void writeProgress(Map<Integer, List<Map.Entry<CopyId, SyncProgress>>> entriesByShard) {
         scheduler.execute(() -> {

@@ -33,6 +33,7 @@ public final class ShardCommitter {
     /** Covers the loading of the source's shard, its snapshot and the lookups of both sites. */
     private static final long CATCH_UP_NANOS = Duration.ofSeconds(2).toNanos();
 
+    private final RequestSizeLimit sizeLimit = new RequestSizeLimit();
     private final CommitContext context;
     private final ShardSession session;
     private final ShardClaim claim;
@@ -110,7 +111,7 @@ public final class ShardCommitter {
         if (!moreQueued) {
             nextTransactionNanos = session.getNanoTime() + TRANSACTION_INTERVAL_NANOS;
         }
-        transaction = new TranslationTransaction(context, Objects.requireNonNull(producer), writes);
+        transaction = new TranslationTransaction(context, Objects.requireNonNull(producer), writes, sizeLimit);
         transaction.beginTransaction();
     }
 

@@ -78,12 +78,13 @@ final class TranslationTransaction {
     private boolean complete;
     private @Nullable KafkaException failure;
 
-    TranslationTransaction(CommitContext context, ShardProducer producer, List<Write> writes) {
+    TranslationTransaction(
+            CommitContext context, ShardProducer producer, List<Write> writes, RequestSizeLimit sizeLimit) {
         this.context = context;
         this.producer = producer;
         session = context.session();
         identity = Objects.requireNonNull(producer.findIdentity());
-        requests = new CommitRequests(writes);
+        requests = new CommitRequests(writes, sizeLimit);
         unresolvedWrites = writes;
         startOffset = context.reader().getReadPosition().offset();
         startNanos = session.getNanoTime();
