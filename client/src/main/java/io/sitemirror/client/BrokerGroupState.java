@@ -2,9 +2,11 @@ package io.sitemirror.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +33,7 @@ final class BrokerGroupState implements GroupState {
 
     private final Map<String, Object> properties;
     private final String group;
+    private final long creationTimeMs = System.currentTimeMillis();
     private @Nullable PositionLookup lookup;
     private @Nullable Consumer<byte[], byte[]> probeConsumer;
     private @Nullable Admin admin;
@@ -46,6 +49,11 @@ final class BrokerGroupState implements GroupState {
             lookup = new PositionLookup(properties, group);
         }
         return lookup.readPositions(TIMEOUT);
+    }
+
+    @Override
+    public NavigableSet<Long> getReplacedOffsets(TopicPartition partition) {
+        return lookup == null ? Collections.emptyNavigableSet() : lookup.getReplacedOffsets(partition, creationTimeMs);
     }
 
     @Override
@@ -125,9 +133,12 @@ final class BrokerGroupState implements GroupState {
         }
     }
 
-    private Admin getAdmin() {
+    Admin getAdmin() {
         if (admin == null) {
-            admin = Admin.create(properties);
+            Map<String, Object> adminProperties = new HashMap<>(properties);
+            // Unlike a consumer, an Admin refuses a value below request.timeout.ms. TIMEOUT bounds each call.
+            adminProperties.remove(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
+            admin = Admin.create(adminProperties);
         }
         return admin;
     }

@@ -2,6 +2,7 @@ package io.sitemirror.client;
 
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -9,6 +10,9 @@ import org.apache.kafka.common.TopicPartition;
 /** One group's state at the local site. Each method blocks for a bounded time, and throws a KafkaException on failure. */
 interface GroupState extends AutoCloseable {
     Map<TopicPartition, ClampedPosition> readClampedPositions();
+
+    /** Returns the committed offsets of the last read position that a worker has advanced since the consumer's creation. */
+    NavigableSet<Long> getReplacedOffsets(TopicPartition partition);
 
     Optional<OffsetAndMetadata> readCommit(TopicPartition partition);
 

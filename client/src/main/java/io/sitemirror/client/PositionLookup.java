@@ -5,6 +5,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -20,6 +24,10 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  */
 public final class PositionLookup implements AutoCloseable {
     private static final int POLL_TIMEOUT_MS = 20;
+    private static final int MAX_REPLACED_OFFSET_COUNT = 64;
+
+    /** For each position's earlier committed offsets, the timestamp of the record that replaced them. */
+    private final Map<TopicPartition, TreeMap<Long, Long>> replacementTimesMs = new HashMap<>();
 
     private final Map<TopicPartition, ClampedPosition> positions = new HashMap<>();
     private final Consumer<byte[], byte[]> consumer;
@@ -62,6 +70,14 @@ public final class PositionLookup implements AutoCloseable {
         return Map.copyOf(positions);
     }
 
+    /** Returns the position's earlier committed offsets that were replaced at or after {@code startTimeMs}. */
+    NavigableSet<Long> getReplacedOffsets(TopicPartition partition, long startTimeMs) {
+        return replacementTimesMs.getOrDefault(partition, new TreeMap<>()).entrySet().stream()
+                .filter(entry -> entry.getValue() >= startTimeMs)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
     @Override
     public void close() {
         consumer.close();
@@ -75,10 +91,16 @@ public final class PositionLookup implements AutoCloseable {
             return;
         }
         TopicPartition partition = ClampedPosition.decodePartition(key, keyPrefix.length);
-        if (record.value() == null) {
-            positions.remove(partition);
-        } else {
-            positions.put(partition, ClampedPosition.decodeValue(record.value()));
+        ClampedPosition position = record.value() == null ? null : ClampedPosition.decodeValue(record.value());
+        ClampedPosition previous = position == null ? positions.remove(partition) : positions.put(partition, position);
+        if (position == null || previous == null || position.committedOffset() < previous.committedOffset()) {
+            replacementTimesMs.remove(partition);
+            return;
+        }
+        TreeMap<Long, Long> timesMs = replacementTimesMs.computeIfAbsent(partition, unused -> new TreeMap<>());
+        timesMs.put(previous.committedOffset(), record.timestamp());
+        if (timesMs.size() > MAX_REPLACED_OFFSET_COUNT) {
+            timesMs.pollFirstEntry();
         }
     }
 

@@ -170,7 +170,7 @@ final class ProcessedRecordFilter implements AutoCloseable {
         if (!rewound && state.dropping && isNextRecord(partition, state.nextOffset, first.offset())) {
             return !isReplayStored(partition, state, originOffset);
         }
-        if (!rewound && resumesAtCommit(partition, position, first.offset())) {
+        if (!rewound && resumesAtCommit(partition, position, first.offset(), state.nextOffset < 0)) {
             state.replayCheckDeadlineNanos = nanoClock.getAsLong() + REFRESH_INTERVAL.toNanos();
             long replayEnd = group.readReplayEnd(partition);
             // Without permission for this write, earlier consumers could not have stored their rewinds either.
@@ -182,7 +182,8 @@ final class ProcessedRecordFilter implements AutoCloseable {
         return false;
     }
 
-    private boolean resumesAtCommit(TopicPartition partition, ClampedPosition position, long recordOffset) {
+    private boolean resumesAtCommit(
+            TopicPartition partition, ClampedPosition position, long recordOffset, boolean isFirstPoll) {
         OffsetAndMetadata commit = group.readCommit(partition).orElse(null);
         if (commit == null) {
             return false;
@@ -195,8 +196,17 @@ final class ProcessedRecordFilter implements AutoCloseable {
         };
         // At the log's first record, resuming cannot be distinguished from seekToBeginning.
         return continuesClampedPosition
-                && isNextRecord(partition, commit.offset(), recordOffset)
+                && (isNextRecord(partition, commit.offset(), recordOffset)
+                        || (isFirstPoll
+                                && commit.leaderEpoch().isEmpty()
+                                && resumesAtReplacedOffset(partition, recordOffset)))
                 && !isNextRecord(partition, 0, recordOffset);
+    }
+
+    /** Workers cannot see an {@code assign()} consumer before its first commit, and advance the offset that it has fetched. */
+    private boolean resumesAtReplacedOffset(TopicPartition partition, long recordOffset) {
+        Long offset = group.getReplacedOffsets(partition).floor(recordOffset);
+        return offset != null && isNextRecord(partition, offset, recordOffset);
     }
 
     /** A worker may have advanced the clamped position between the reads of the position and of the commit. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -17,6 +19,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The copy has offsets 0 to 99. The group's position was clamped to 20, and it has processed the records below 80. */
@@ -29,6 +32,7 @@ class ProcessedRecordFilterTest {
     private final TreeMap<Long, ConsumerRecord<String, String>> log = new TreeMap<>();
     private Map<TopicPartition, ClampedPosition> positions = Map.of(PARTITION, new ClampedPosition(UNCLAMPED, 20));
     private OffsetAndMetadata commit = new OffsetAndMetadata(20);
+    private final NavigableSet<Long> replacedOffsets = new TreeSet<>();
     private long replayEnd;
     private long nowNanos;
     private int lookupCount;
@@ -50,6 +54,22 @@ class ProcessedRecordFilterTest {
         assertThat(countDropped(20, 50)).isEqualTo(30);
         assertThat(countDropped(50, 90)).isEqualTo(30);
         assertThat(countDropped(90, 100)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 70", "15, 65", "9, 0", "11, 0"})
+    void dropsFromAnOffsetThatAWorkerAdvancedAfterTheConsumerFetchedIt(long startOffset, int expectedCount) {
+        replacedOffsets.addAll(List.of(10L, 15L));
+
+        assertThat(countDropped(startOffset, 100)).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void deliversAfterASeekToAnOffsetThatTheGroupHasLeft() {
+        replacedOffsets.add(10L);
+        commitFetchPosition(20);
+
+        assertThat(countDropped(10, 100)).isZero();
     }
 
     @Test
@@ -262,6 +282,11 @@ class ProcessedRecordFilterTest {
                 throw new TimeoutException("The brokers are unavailable");
             }
             return positions;
+        }
+
+        @Override
+        public NavigableSet<Long> getReplacedOffsets(TopicPartition partition) {
+            return replacedOffsets;
         }
 
         @Override
