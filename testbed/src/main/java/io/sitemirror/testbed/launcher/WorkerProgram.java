@@ -13,6 +13,8 @@ import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -131,7 +133,12 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("worker-yaml is not a YAML mapping: " + e.getOriginalMessage(), e);
         }
-        Io.runUnchecked(() -> yaml.writeValue(directory.getConfigFile().toFile(), config));
+        Io.runUnchecked(() -> {
+            yaml.writeValue(directory.getConfigFile().toFile(), config);
+            // A worker waits for the writer of a recent file. An end marker would prevent appending to the file.
+            Files.setLastModifiedTime(
+                    directory.getConfigFile(), FileTime.from(Instant.now().minusSeconds(60)));
+        });
         Certificates.writeCertificates(directory.getCertificateDirectory(), Testbed.SITES);
     }
 

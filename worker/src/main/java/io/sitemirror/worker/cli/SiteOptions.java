@@ -1,5 +1,6 @@
 package io.sitemirror.worker.cli;
 
+import io.sitemirror.worker.config.ConfigFileWatcher;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
@@ -10,6 +11,11 @@ final class SiteOptions {
 
     @Option(names = "--site", required = true, paramLabel = "SITE", description = "The local site.")
     private String site;
+
+    /** Waits for the file's writer first, because a worker exports whatever a truncated file does not exclude. */
+    LocalSite loadSiteWhenComplete() throws InterruptedException {
+        return ConfigFileWatcher.readWhenComplete(file, this::loadSite);
+    }
 
     LocalSite loadSite() {
         return LocalSite.load(file, site);

@@ -48,7 +48,7 @@ final class WorkerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        LocalSite site = options.loadSite();
+        LocalSite site = options.loadSiteWhenComplete();
         Worker worker = new Worker();
         Thread.setDefaultUncaughtExceptionHandler(this::haltOnBug);
         CompletableFuture<String> fatalError;

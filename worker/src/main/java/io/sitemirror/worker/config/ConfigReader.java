@@ -22,7 +22,7 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /** Reads and validates the configuration file. Every failure is an {@link InvalidConfigException}. */
 public final class ConfigReader {
-    private static final int MAX_CHARACTERS = 1 << 20;
+    static final int MAX_CHARACTERS = 1 << 20;
     private static final Pattern COMMENT_START = Pattern.compile("(^|\\s)#");
 
     /** Causes by a phrase of the parser's message, whose other words can be part of a secret. The first applies. */

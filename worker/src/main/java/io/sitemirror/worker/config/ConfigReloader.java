@@ -2,29 +2,24 @@ package io.sitemirror.worker.config;
 
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
-import java.io.File;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies changes of the configuration file to a running worker. An invalid file changes nothing. */
 public final class ConfigReloader {
-    private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
-
-    private record FileVersion(long modificationTimeMs, long size) {}
-
     private final Path file;
     private final String site;
     private final ObservableValue<MirrorConfig> config;
     private final MirrorConfig initialConfig;
     private final ProblemRegistry problems;
-    private FileVersion observedVersion = new FileVersion(-1, -1);
+    private final ConfigFileWatcher watcher;
     private boolean parsed;
-    private final LongSupplier nanoClock;
-    private long changeNanos;
     private @Nullable MirrorConfig pendingConfig;
 
     public ConfigReloader(Path file, String site, ObservableValue<MirrorConfig> config, ProblemRegistry problems) {
@@ -37,7 +32,7 @@ public final class ConfigReloader {
             ObservableValue<MirrorConfig> config,
             ProblemRegistry problems,
             LongSupplier nanoClock) {
-        this.nanoClock = nanoClock;
+        watcher = new ConfigFileWatcher(file, nanoClock);
         this.file = file;
         this.site = site;
         this.config = config;
@@ -47,20 +42,14 @@ public final class ConfigReloader {
 
     /** Reloads a changed file once two consecutive calls see the same version, so that an editor can finish writing. */
     public void pollFile() {
-        File polledFile = file.toFile();
-        FileVersion version = new FileVersion(polledFile.lastModified(), polledFile.length());
-        if (!version.equals(observedVersion)) {
-            observedVersion = version;
-            changeNanos = nanoClock.getAsLong();
+        if (watcher.pollChange()) {
             pendingConfig = null;
             parsed = false;
         } else if (!parsed) {
             parsed = true;
             reload();
         }
-        if (pendingConfig != null
-                && (isSafeIfTruncated(pendingConfig, config.get())
-                        || nanoClock.getAsLong() - changeNanos >= SETTLING_TIME.toNanos())) {
+        if (pendingConfig != null && (isSafeIfTruncated(pendingConfig, config.get()) || watcher.isComplete())) {
             config.set(pendingConfig);
             pendingConfig = null;
         }
@@ -86,24 +75,46 @@ public final class ConfigReloader {
                                                 && flow.isSubsetOf(other))));
     }
 
+    /** Returns {@code next} with the initial values of the settings that only a restart applies. */
+    private MirrorConfig retainStartupSettings(MirrorConfig next) {
+        Map<String, SiteConfig> sites = new LinkedHashMap<>(next.sites());
+        SiteConfig local = next.getSite(site);
+        sites.put(
+                MirrorConfig.findSite(site, sites.keySet()),
+                new SiteConfig(
+                        local.workers(),
+                        local.clusterId(),
+                        local.addressMap(),
+                        initialConfig.getSite(site).kafkaProperties()));
+        TlsConfig tls = next.tls().enabled() == initialConfig.tls().enabled()
+                ? next.tls()
+                : config.get().tls();
+        return new MirrorConfig(
+                Collections.unmodifiableMap(sites),
+                next.links(),
+                tls,
+                next.flows(),
+                next.topics(),
+                next.groups(),
+                next.replication(),
+                next.migration());
+    }
+
     private void reload() {
         try {
-            MirrorConfig newConfig = ConfigReader.read(file, site);
+            MirrorConfig fileConfig = ConfigReader.read(file, site);
             problems.clear("config_invalid", file.toString());
-            if (!newConfig
-                            .getSite(site)
-                            .kafkaProperties()
-                            .equals(initialConfig.getSite(site).kafkaProperties())
-                    || newConfig.tls().enabled() != initialConfig.tls().enabled()) {
+            MirrorConfig newConfig = retainStartupSettings(fileConfig);
+            if (newConfig.equals(fileConfig)) {
+                problems.clear("config_needs_restart", file.toString());
+            } else {
                 problems.report(
                         "config_needs_restart",
                         file.toString(),
                         "The Kafka properties of site " + site
-                                + " or tls.enabled changed; the previous configuration stays in effect.",
+                                + " or tls.enabled changed; their previous values stay in effect.",
                         "Restart the workers one at a time.");
-                return;
             }
-            problems.clear("config_needs_restart", file.toString());
             if (!newConfig.equals(config.get())) {
                 pendingConfig = newConfig;
             }

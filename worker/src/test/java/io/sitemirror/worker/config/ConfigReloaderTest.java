@@ -8,6 +8,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,35 @@ class ConfigReloaderTest {
         rewriteFile(truncated);
         pollAfter(Duration.ofSeconds(10));
         assertThat(config.get().topics().isIncluded("salaries")).isTrue();
+    }
+
+    @Test
+    void appliesAnExclusionBesideAChangeThatNeedsARestart() throws IOException {
+        rewriteFile(YAML.replace("a:1", "other:1") + "topics: {exclude: orders}");
+
+        assertThat(config.get().topics().isIncluded("orders")).isFalse();
+        assertThat(config.get().getSite("north").kafkaProperties()).containsEntry("bootstrap.servers", "a:1");
+        assertThat(config.get().sites().keySet()).containsExactly("north", "east");
+    }
+
+    @Test
+    void appliesAChangeThatKeepsTheSizeAndModificationTime() throws IOException {
+        rewriteFile(YAML + "topics: {exclude: [audit]}       ");
+        FileTime modificationTime = Files.getLastModifiedTime(file);
+        Files.setLastModifiedTime(
+                Files.writeString(file, YAML + "topics: {exclude: [audit, wages]}"), modificationTime);
+        reloader.pollFile();
+        reloader.pollFile();
+
+        assertThat(config.get().topics().isIncluded("wages")).isFalse();
+    }
+
+    @Test
+    void exportsMoreAtOnceIfTheFileHasAnEndMarker() throws IOException {
+        rewriteFile(YAML + "topics: {exclude: orders}");
+        rewriteFile(YAML + "...\r\n");
+
+        assertThat(config.get().topics().isIncluded("orders")).isTrue();
     }
 
     private void pollAfter(Duration delay) {

@@ -1,0 +1,88 @@
+package io.sitemirror.worker.config;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Detects changes of the configuration file, and whether its writer has finished. A partly written file can be valid. */
+public final class ConfigFileWatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(ConfigFileWatcher.class);
+    private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
+    private static final long POLL_INTERVAL_MS = 100;
+    private static final String END_MARKER = "\n...";
+
+    private record FileVersion(long modificationTimeMs, String content) {}
+
+    private final Path file;
+    private final LongSupplier nanoClock;
+    private FileVersion version;
+    private long changeNanos;
+
+    ConfigFileWatcher(Path file, LongSupplier nanoClock) {
+        this.file = file;
+        this.nanoClock = nanoClock;
+        version = readVersion();
+        long ageMs = Math.max(0, System.currentTimeMillis() - version.modificationTimeMs());
+        changeNanos = nanoClock.getAsLong() - TimeUnit.MILLISECONDS.toNanos(Math.min(ageMs, SETTLING_TIME.toMillis()));
+    }
+
+    /** Blocks until {@code file} is complete, and returns the result of a {@code reader} that has read it unchanged. */
+    public static <T> T readWhenComplete(Path file, Supplier<T> reader) throws InterruptedException {
+        ConfigFileWatcher watcher = new ConfigFileWatcher(file, System::nanoTime);
+        if (!watcher.isComplete()) {
+            LOG.info(
+                    "Waiting until {} has been unchanged for {} s; end it with the line '...' to start at once",
+                    file,
+                    SETTLING_TIME.toSeconds());
+        }
+        while (true) {
+            if (!watcher.pollChange() && watcher.isComplete()) {
+                T result = reader.get();
+                if (!watcher.pollChange()) {
+                    return result;
+                }
+            }
+            Thread.sleep(POLL_INTERVAL_MS);
+        }
+    }
+
+    /** Returns whether the file has changed since the last call. */
+    boolean pollChange() {
+        FileVersion previous = version;
+        version = readVersion();
+        if (version.equals(previous)) {
+            return false;
+        }
+        changeNanos = nanoClock.getAsLong();
+        return true;
+    }
+
+    /** Returns whether the last polled version ends with YAML's document end marker, or has settled. */
+    boolean isComplete() {
+        return version.content().stripTrailing().endsWith(END_MARKER)
+                || nanoClock.getAsLong() - changeNanos >= SETTLING_TIME.toNanos();
+    }
+
+    /** Reading would consume a pipe. {@link ConfigReader} reports an unreadable file. */
+    private FileVersion readVersion() {
+        FileVersion unreadable = new FileVersion(0, "");
+        if (!Files.isRegularFile(file)) {
+            return unreadable;
+        }
+        try (InputStream input = Files.newInputStream(file)) {
+            String content = new String(input.readNBytes(ConfigReader.MAX_CHARACTERS), ISO_8859_1);
+            return new FileVersion(Files.getLastModifiedTime(file).toMillis(), content);
+        } catch (IOException e) {
+            return unreadable;
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.sitemirror.worker.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConfigFileWatcherTest {
+    private static final String TRUNCATED_YAML = """
+            sites:
+              north: {bootstrap.servers: "a:1", workers: "a:2"}
+              east: {bootstrap.servers: "b:1", workers: "b:2"}
+            tls: {enabled: false}
+            topics:
+              exclude:
+                - audit
+            """;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void startWaitsForTheRestOfAPartlyWrittenFile() throws Exception {
+        Path file = Files.writeString(directory.resolve("sitemirror.yaml"), TRUNCATED_YAML);
+        FutureTask<Path> writer =
+                new FutureTask<>(() -> Files.writeString(file, "    - salaries\n...\n", StandardOpenOption.APPEND));
+        CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS).execute(writer);
+
+        MirrorConfig config = ConfigFileWatcher.readWhenComplete(file, () -> ConfigReader.read(file, "north"));
+
+        writer.get();
+        assertThat(config.topics().isIncluded("salaries")).isFalse();
+    }
+
+    @Test
+    void oldOrMissingFileNeedsNoWait() throws IOException {
+        Path file = directory.resolve("sitemirror.yaml");
+        assertThat(new ConfigFileWatcher(file, () -> 0).isComplete()).isTrue();
+
+        Files.setLastModifiedTime(
+                Files.writeString(file, TRUNCATED_YAML),
+                FileTime.from(Instant.now().minusSeconds(10)));
+        assertThat(new ConfigFileWatcher(file, () -> 0).isComplete()).isTrue();
+    }
+}
