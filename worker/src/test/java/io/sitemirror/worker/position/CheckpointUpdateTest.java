@@ -12,6 +12,13 @@ import org.junit.jupiter.api.Test;
 
 /** Checkpoints that change without a commit. */
 class CheckpointUpdateTest extends CommitScenario {
+    private static final String TWO_SITES = """
+                sites:
+                  east: {bootstrap.servers: "127.0.0.1:2", workers: ["127.0.0.1:12"]}
+                  north: {bootstrap.servers: "127.0.0.1:3", workers: ["127.0.0.1:13"]}
+                tls: {enabled: false}
+                """;
+
     @Test
     void rebuiltSiteGetsThePositionOfARemovedSite() {
         removeHarborAfterItsCommit();
@@ -49,6 +56,18 @@ class CheckpointUpdateTest extends CommitScenario {
                 .containsExactly(new OriginGap(position, divergence));
     }
 
+    @Test
+    void positionsInARemovedSitesCopiesAreMirroredAlthoughNoFlowNamesIt() {
+        harbor.stopSite();
+        mesh.config.set(TestConfigs.parse(TWO_SITES + "flows: [{from: north, to: east}]"));
+        mesh.advanceSeconds(5);
+
+        east.commitPosition(GROUP, "harbor", 300);
+        mesh.advanceSeconds(5);
+
+        assertThat(north.fetchPosition(GROUP, "harbor")).isEqualTo(300);
+    }
+
     private Checkpoint findCheckpointOfEast() {
         return getRunningShards(north).stream()
                 .flatMap(shard -> shard.state.getPositions(north.getPartition(ORIGIN)).stream())
@@ -61,12 +80,7 @@ class CheckpointUpdateTest extends CommitScenario {
         commitAndWait(harbor, 300);
         mesh.advanceSeconds(10);
         harbor.stopSite();
-        mesh.config.set(TestConfigs.parse("""
-                sites:
-                  east: {bootstrap.servers: "127.0.0.1:2", workers: ["127.0.0.1:12"]}
-                  north: {bootstrap.servers: "127.0.0.1:3", workers: ["127.0.0.1:13"]}
-                tls: {enabled: false}
-                """));
+        mesh.config.set(TestConfigs.parse(TWO_SITES));
         mesh.advanceSeconds(5);
     }
 }

@@ -132,7 +132,11 @@ public record MirrorScope(
                 .anyMatch(topic -> topic != null && topic.targets().contains(target));
     }
 
+    /** No flow can name a removed origin, so any site may hold a copy of its topics. */
     private static Set<String> findTargets(MirrorConfig config, String origin, String topic) {
+        if (!config.sites().containsKey(origin)) {
+            return Set.copyOf(config.sites().keySet());
+        }
         return config.sites().keySet().stream()
                 .filter(target -> target.equals(origin) || config.hasFlow(origin, target, topic))
                 .collect(Collectors.toUnmodifiableSet());
