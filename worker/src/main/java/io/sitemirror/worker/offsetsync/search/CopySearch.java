@@ -62,13 +62,13 @@ public record CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
     /**
      * Returns the offset of the first record that a consumer at {@code position} has not read.
      *
-     * @param originTopicId the latest known incarnation of the origin topic
+     * @param laterIncarnation whether the position is beyond the copy if no segment has its topic ID
      */
     @Nullable
-    public LocalPosition findLocalPosition(OriginPosition position, Uuid originTopicId) {
+    public LocalPosition findLocalPosition(OriginPosition position, boolean laterIncarnation) {
         int segmentIndex = findSegmentIndex(position);
         if (segmentIndex < 0) {
-            return map.segments().isEmpty() || position.topicId().equals(originTopicId)
+            return laterIncarnation
                     ? log.createPosition(map.progress().copyEndOffset(), Kind.CLAMPED)
                     : log.createPosition(0, Kind.DIVERGED);
         }

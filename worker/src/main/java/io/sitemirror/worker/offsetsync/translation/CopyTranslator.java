@@ -280,7 +280,9 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     @Nullable
     LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps) {
         CopySearch currentSearch = getSearch();
-        LocalPosition result = currentSearch == null ? null : currentSearch.findLocalPosition(position, originTopicId);
+        LocalPosition result = currentSearch == null
+                ? null
+                : currentSearch.findLocalPosition(position, isLaterIncarnation(position, gaps, currentSearch.map()));
         if (currentSearch == null || result == null) {
             return null;
         }
@@ -291,6 +293,16 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             tailProbe.startPolling();
         }
         return gaps == null ? result : GapSearch.limitTranslation(currentSearch, result, position, gaps);
+    }
+
+    /** While the origin is unreachable, only a commit's gaps show that its topic has replaced the copy's last one. */
+    private boolean isLaterIncarnation(OriginPosition position, @Nullable List<OriginGap> gaps, OffsetMap map) {
+        if (map.segments().isEmpty() || position.topicId().equals(originTopicId)) {
+            return true;
+        }
+        Uuid lastTopicId = map.getSegmentEnd(map.segments().size() - 1).topicId();
+        return gaps != null
+                && gaps.stream().anyMatch(gap -> gap.start().topicId().equals(lastTopicId));
     }
 
     /** The map does not cover an adopted prefix, in which a point of divergence may lie too. */

@@ -13,6 +13,7 @@ import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Translates for a partition at its origin, where offsets are equal unless the log lost its tail or was recreated. */
@@ -33,6 +34,11 @@ final class OriginTranslator extends PartitionTranslator {
     ConvertedCommit convertOffset(long offset, int leaderEpoch) {
         OriginPosition position = findOriginPosition(offset, leaderEpoch);
         return position == null ? null : new ConvertedCommit(position, true, null);
+    }
+
+    @Override
+    ConvertedCommit addGroupGaps(ConvertedCommit commit, Supplier<List<ConvertedCommit>> previous) {
+        return GapInheritance.addGaps(commit, log.getStartOffset(), previous.get());
     }
 
     private @Nullable OriginPosition findOriginPosition(long offset, int leaderEpoch) {

@@ -45,9 +45,7 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     abstract @Nullable LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps);
 
     /** Adds the gaps that depend on the group's position and on its {@code previous} checkpoints. */
-    ConvertedCommit addGroupGaps(ConvertedCommit commit, Supplier<List<ConvertedCommit>> previous) {
-        return commit;
-    }
+    abstract ConvertedCommit addGroupGaps(ConvertedCommit commit, Supplier<List<ConvertedCommit>> previous);
 
     /** Discards all that was derived from the log in an earlier leader epoch. */
     void discardDerivedState() {}

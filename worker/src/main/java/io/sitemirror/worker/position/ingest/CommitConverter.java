@@ -103,8 +103,7 @@ public final class CommitConverter {
                     commit.timestampMs(),
                     () -> listPreviousCommits(position));
         }
-        Uuid topicId = Objects.requireNonNull(state.getScope().topics().get(partition.topic()))
-                .originId();
+        Uuid topicId = getOriginId(partition);
         LocalPosition logEnd =
                 offsets.toLocal(partition, new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, commit.offset()));
         return logEnd == null
@@ -112,10 +111,12 @@ public final class CommitConverter {
                 : offsets.convertCommit(partition, logEnd.offset(), commit.leaderEpoch(), commit.timestampMs());
     }
 
-    /** Returns the checkpoints that were current before the unconverted commit, except seeds. */
+    /** Returns the checkpoints that were current before the unconverted commit, except seeds in the current topic. */
     private List<ConvertedCommit> listPreviousCommits(PositionState position) {
         List<Checkpoint> checkpoints = position.getCheckpoints();
-        checkpoints.removeIf(checkpoint -> checkpoint.version().kind() == CheckpointVersion.Kind.SEED);
+        Uuid topicId = getOriginId(position.partition);
+        checkpoints.removeIf(checkpoint -> checkpoint.version().kind() == CheckpointVersion.Kind.SEED
+                && checkpoint.position().topicId().equals(topicId));
         List<CheckpointVersion> current = MergeResult.of(
                         checkpoints.stream().map(Checkpoint::version).toList(), null)
                 .getCandidates(state.getScope().site());
@@ -123,5 +124,10 @@ public final class CommitConverter {
                 .filter(checkpoint -> current.contains(checkpoint.version()))
                 .map(Checkpoint::toConvertedCommit)
                 .toList();
+    }
+
+    private Uuid getOriginId(TopicPartition partition) {
+        return Objects.requireNonNull(state.getScope().topics().get(partition.topic()))
+                .originId();
     }
 }

@@ -1,0 +1,108 @@
+package io.sitemirror.worker.offsetsync.translation;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import io.sitemirror.worker.offsetsync.OriginGap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * Derives the gaps of a commit at an origin from the group's previous checkpoints. The origin cannot deliver the records
+ * of a former incarnation, of a lost tail or below its log start, but a copy may still hold them.
+ */
+final class GapInheritance {
+    private static final Comparator<OriginGap> START_ORDER =
+            Comparator.comparingLong(gap -> gap.start().offset());
+
+    /** By end, the furthest gap within one incarnation. */
+    private final Map<OriginPosition, OriginGap> internalGaps = new LinkedHashMap<>();
+
+    /** By topic ID, the gap from the furthest position in a former incarnation. */
+    private final Map<Uuid, OriginGap> incarnationGaps = new LinkedHashMap<>();
+
+    private final Uuid topicId;
+    private final long logStartOffset;
+    private final List<ConvertedCommit> previous;
+
+    private GapInheritance(Uuid topicId, long logStartOffset, List<ConvertedCommit> previous) {
+        this.topicId = topicId;
+        this.logStartOffset = logStartOffset;
+        this.previous = previous;
+    }
+
+    static ConvertedCommit addGaps(ConvertedCommit commit, long logStartOffset, List<ConvertedCommit> previous) {
+        Uuid topicId = commit.position().topicId();
+        if (previous.stream()
+                .allMatch(other -> other.position().topicId().equals(topicId)
+                        && (other.gaps() == null || other.gaps().isEmpty()))) {
+            return commit;
+        }
+        List<OriginGap> gaps = new GapInheritance(topicId, logStartOffset, previous).findGaps();
+        return gaps.isEmpty() ? commit : new ConvertedCommit(commit.position(), commit.exact(), gaps);
+    }
+
+    private List<OriginGap> findGaps() {
+        for (ConvertedCommit commit : previous) {
+            Objects.requireNonNullElse(commit.gaps(), List.<OriginGap>of()).forEach(this::addGap);
+            addReadEnd(commit.position());
+        }
+        // A gap's start marks all before it as read, except the gaps that precede it in the list.
+        List<OriginGap> formerGaps = new ArrayList<>(incarnationGaps.values());
+        return Stream.concat(
+                        internalGaps.values().stream().sorted(START_ORDER).limit(ConvertedCommit.MAX_GAP_COUNT / 2),
+                        formerGaps.stream().skip(Math.max(0, formerGaps.size() - ConvertedCommit.MAX_GAP_COUNT / 2)))
+                .toList();
+    }
+
+    private void addGap(OriginGap gap) {
+        if (!gap.start().topicId().equals(gap.end().topicId())) {
+            addReadEnd(gap.start());
+            addLoss(new OriginGap(getTopicStart(gap.end().topicId()), gap.end()));
+        } else if (gap.isRetentionLoss()) {
+            addLoss(gap);
+        } else {
+            internalGaps.merge(gap.end(), gap, BinaryOperator.maxBy(START_ORDER));
+        }
+    }
+
+    /** Adds the part of {@code loss} that the group has read at no site, and cannot read here. */
+    private void addLoss(OriginGap loss) {
+        OriginPosition start = loss.start();
+        long endOffset = loss.end().offset();
+        if (start.topicId().equals(topicId)) {
+            endOffset = Math.min(endOffset, logStartOffset);
+        }
+        for (ConvertedCommit commit : previous) {
+            OriginGap unread = commit.findUnreadRange(loss.end());
+            if (unread == null) {
+                return;
+            }
+            start = unread.start().offset() > start.offset() ? unread.start() : start;
+            endOffset = Math.min(endOffset, unread.end().offset());
+        }
+        if (start.offset() < endOffset) {
+            OriginPosition end = new OriginPosition(start.topicId(), OriginPosition.UNKNOWN_EPOCH, endOffset);
+            internalGaps.merge(end, new OriginGap(start, end), BinaryOperator.maxBy(START_ORDER));
+        }
+    }
+
+    private void addReadEnd(OriginPosition position) {
+        if (!position.topicId().equals(topicId)) {
+            incarnationGaps.merge(
+                    position.topicId(),
+                    new OriginGap(position, getTopicStart(topicId)),
+                    BinaryOperator.maxBy(START_ORDER));
+        }
+    }
+
+    private static OriginPosition getTopicStart(Uuid topicId) {
+        return new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0);
+    }
+}

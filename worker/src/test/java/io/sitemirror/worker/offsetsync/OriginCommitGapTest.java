@@ -1,0 +1,111 @@
+package io.sitemirror.worker.offsetsync;
+
+import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
+import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
+import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.createCatalog;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.util.List;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.Test;
+
+/** A group commits at an origin that lacks records which the copy holds. */
+class OriginCommitGapTest extends SyncScenario {
+    @Test
+    void commitAtARebuiltOriginPassesNoRecordThatOnlyTheCopyHolds() {
+        ConvertedCommit former = createOriginCommit(104);
+        copyNewIncarnation(recreateOrigin());
+
+        ConvertedCommit first = convertCommitAfter(ORIGIN, 2, 0, former);
+        ConvertedCommit second = convertCommitAfter(ORIGIN, 3, 0, first);
+
+        assertThat(translateCommit(COPY, second)).isEqualTo(new LocalPosition(5, Kind.BEFORE_GAP));
+        assertThat(second.gaps()).isEqualTo(first.gaps());
+    }
+
+    @Test
+    void gapEndsOnceTheGroupHasReadTheFormerTopicInACopy() {
+        ConvertedCommit former = createOriginCommit(104);
+        copyNewIncarnation(recreateOrigin());
+        ConvertedCommit atOrigin = convertCommitAfter(ORIGIN, 2, 0, former);
+        ConvertedCommit atCopy = convertCommitAfter(COPY, 13, 0, atOrigin);
+
+        assertThat(translateCommit(COPY, convertCommitAfter(ORIGIN, 3, 0, atOrigin, atCopy)))
+                .isEqualTo(new LocalPosition(14, Kind.EXACT));
+    }
+
+    @Test
+    void groupThatStartedInTheNewTopicHasNoGap() {
+        copyNewIncarnation(recreateOrigin());
+
+        assertThat(translateCommit(COPY, convertCommitAfter(ORIGIN, 3, 0)))
+                .isEqualTo(new LocalPosition(14, Kind.EXACT));
+    }
+
+    @Test
+    void copyThatHasNotHeardOfTheRecreationKeepsThePositionInTheFormerTopic() {
+        TopicIdPartition formerOrigin = site.getIdPartition(ORIGIN);
+        recreateOrigin();
+        ConvertedCommit finished = convertCommitAfter(ORIGIN, 3, 0, createOriginCommit(110));
+        ConvertedCommit unfinished = convertCommitAfter(ORIGIN, 3, 0, createOriginCommit(104));
+        site.catalog.set(createCatalog(formerOrigin, site.getIdPartition(COPY)));
+
+        assertThat(translateCommit(COPY, finished)).isEqualTo(new LocalPosition(11, Kind.CLAMPED));
+        assertThat(translateCommit(COPY, unfinished)).isEqualTo(new LocalPosition(5, Kind.BEFORE_GAP));
+    }
+
+    @Test
+    void originKeepsAnotherCopysLossOnlyBelowItsLogStart() {
+        produceRecords(120);
+        ConvertedCommit afterLoss = new ConvertedCommit(
+                createPosition(108), true, List.of(new OriginGap(createPosition(102), createPosition(106))));
+        ConvertedCommit reread = convertCommitAfter(ORIGIN, 109, 0, afterLoss);
+        assertThat(reread.gaps()).isNull();
+
+        origin.deleteRecordsBefore(106);
+        assertThat(convertCommitAfter(ORIGIN, 110, 0, afterLoss, reread).gaps()).isNull();
+        assertThat(translateCommit(COPY, convertCommitAfter(ORIGIN, 110, 0, afterLoss)))
+                .isEqualTo(new LocalPosition(3, Kind.BEFORE_GAP));
+    }
+
+    @Test
+    void originKeepsTheEndOfAnotherCopysLostTail() {
+        produceRecords(110);
+        origin.truncate(104);
+        produceRecords(10);
+        recorder.recordStart(createPosition(104));
+        for (long offset = 104; offset < 114; offset++) {
+            site.copyRecord(recorder, new OriginHeader(origin.getTopicId(), 1, offset));
+        }
+        ConvertedCommit afterShorterTail = new ConvertedCommit(
+                new OriginPosition(origin.getTopicId(), 1, 108),
+                true,
+                List.of(new OriginGap(createPosition(106), createPosition(104))));
+
+        assertThat(translateCommit(COPY, convertCommitAfter(ORIGIN, 112, 1, afterShorterTail)))
+                .isEqualTo(new LocalPosition(7, Kind.BEFORE_GAP));
+    }
+
+    private Uuid recreateOrigin() {
+        site.recreateTopic(ORIGIN);
+        SimulatedLog log = site.cluster.getLog(ORIGIN);
+        for (int index = 0; index < 10; index++) {
+            log.appendRecords(List.of(new LogRecord(0, 0, null, null, new Header[0])));
+        }
+        return log.getTopicId();
+    }
+
+    private void copyNewIncarnation(Uuid topicId) {
+        recorder.recordStart(new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0));
+        for (int offset = 0; offset < 10; offset++) {
+            site.copyRecord(recorder, new OriginHeader(topicId, 0, offset));
+        }
+    }
+}
