@@ -19,7 +19,6 @@ public class PositionSimulationTest {
     /** By seed, the open defects that journal/position-simulation.md lists. {@link #main} exempts none. */
     private static final Map<Long, Set<Oracle>> KNOWN_VIOLATIONS = Map.of(
             475L, Set.of(Oracle.REPORTED_AGE),
-            669L, Set.of(Oracle.BOUNDED_REPEATS, Oracle.REPORTED_AGE),
             898L, Set.of(Oracle.STATE_ISOLATION));
 
     /** Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed and the count. */

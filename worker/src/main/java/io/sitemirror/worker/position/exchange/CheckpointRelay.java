@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.exchange;
 
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.state.CheckpointRecovery;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
@@ -40,10 +41,11 @@ public final class CheckpointRelay {
     /** Returns whether {@code relayed} is later than what {@code position} has of its source. */
     public static boolean isNewer(MirrorScope scope, PositionState position, Checkpoint relayed) {
         String source = relayed.getSite();
-        if (!scope.configuredSites().contains(source)
-                || (source.equals(scope.site())
-                        && (position.hasOwnCommit() || position.getUnconvertedCommit() != null))) {
+        if (!scope.configuredSites().contains(source)) {
             return false;
+        }
+        if (source.equals(scope.site())) {
+            return CheckpointRecovery.mayLackCheckpoint(position, relayed);
         }
         Checkpoint known = position.findCheckpoint(source);
         return known == null
@@ -56,11 +58,13 @@ public final class CheckpointRelay {
 
     /** Merges {@code relayed} unless it is outdated. A regained checkpoint of this site is exported again. */
     public static void mergeRelayedCheckpoint(ShardState state, PositionState position, Checkpoint relayed) {
-        if (isNewer(state.getScope(), position, relayed)) {
+        if (!isNewer(state.getScope(), position, relayed)) {
+            return;
+        }
+        if (relayed.getSite().equals(state.getScope().site())) {
+            state.recovery.mergeReturnedCheckpoint(position, relayed);
+        } else {
             state.mergeCheckpoint(position, relayed);
-            if (relayed.getSite().equals(state.getScope().site())) {
-                state.setLocalCheckpoint(position, relayed);
-            }
         }
     }
 }

@@ -186,7 +186,9 @@ public final class ExportSession implements ConnectionHandler {
         Set<PositionState> queue = Objects.requireNonNull(unsentPositions.get(shard));
         boolean relays = returnedSite != null || forwardedSites.containsKey(shard);
         for (PositionState position : positions) {
-            if (relays || position.findCheckpoint(shard.getState().getScope().site()) != null) {
+            if (relays
+                    || position.findCheckpoint(shard.getState().getScope().site()) != null
+                    || findLostCheckpoint(shard, position) != null) {
                 queue.add(position);
             }
         }
@@ -210,12 +212,21 @@ public final class ExportSession implements ConnectionHandler {
             if (checkpoint != null && position.isExportable()) {
                 encoder.addCheckpoint(position.group.name, origin, checkpoint);
             }
-            encodeRelayedCheckpoint(position, origin, returnedSite);
+            Checkpoint lost = findLostCheckpoint(shard, position);
+            if (lost == null) {
+                encodeRelayedCheckpoint(position, origin, returnedSite);
+            } else {
+                encoder.addCheckpoint(position.group.name, origin, lost);
+            }
             encodeRelayedCheckpoint(position, origin, forwardedSite);
         }
         unsentPositions.remove(shard);
         unsentPositions.put(shard, queue);
         return true;
+    }
+
+    private @Nullable Checkpoint findLostCheckpoint(ExchangeShard shard, PositionState position) {
+        return shard.getState().recovery.findLostCheckpoint(position, connection.getPeerSite());
     }
 
     private void encodeRelayedCheckpoint(PositionState position, OriginPartition origin, @Nullable String source) {

@@ -2,6 +2,8 @@ package io.sitemirror.worker.position.model;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One site's latest position of a group in one partition, with the application's commit metadata. */
 public record Checkpoint(CheckpointVersion version, OriginPosition position, String metadata) {
@@ -26,6 +28,37 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
         return position.topicId().equals(other.position.topicId())
                 && position.leaderEpoch() >= other.position.leaderEpoch()
                 && position.offset() >= other.position.offset();
+    }
+
+    /**
+     * Returns this checkpoint with what its site has lost since it exported {@code previous}. Otherwise a site never
+     * reuses a run, goes back within one, or forgets a rewind.
+     */
+    public Checkpoint recoverFrom(@Nullable Checkpoint previous) {
+        if (previous == null
+                || previous.version.kind() != CheckpointVersion.Kind.COMMIT
+                || (position.offset() >= previous.position.offset() && version.equals(previous.version))
+                || version.legacyOverrideCount() != null
+                || previous.version.legacyOverrideCount() != null) {
+            return this;
+        }
+        CheckpointVersion former = previous.version;
+        if (version.kind() == CheckpointVersion.Kind.SEED) {
+            return version.replacesRun(former) ? this : previous;
+        }
+        if (version.getRun() <= former.getRun() && former.lineage().includes(version.lineage())) {
+            boolean reached = previous.isAtOrAfter(this)
+                    && version.details().exact()
+                    && Objects.equals(version.details().gaps(), former.details().gaps());
+            if (version.getRun() < former.getRun()
+                    && (reached || !version.lineage().includes(former.lineage()))) {
+                return previous;
+            }
+            if (reached && position.offset() < previous.position.offset()) {
+                return previous.withVersion(former.withKind(version.kind(), version.passive()));
+            }
+        }
+        return withVersion(version.continueVersion(former, position.equals(previous.position)));
     }
 
     public ConvertedCommit toConvertedCommit() {

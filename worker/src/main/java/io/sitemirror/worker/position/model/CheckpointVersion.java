@@ -172,12 +172,35 @@ public record CheckpointVersion(
         return withKind(Kind.RETIRED, passive);
     }
 
+    /**
+     * Returns this version with the rewinds and the conflict of {@code former}, an earlier one of its site. At another
+     * position, a new run keeps its start ID: it may be that of a consumer that found no offset at a rebuilt site.
+     */
+    CheckpointVersion continueVersion(CheckpointVersion former, boolean samePosition) {
+        boolean hasRewinds = lineage.includes(former.lineage);
+        boolean sameStart =
+                getRun() == former.getRun() || (samePosition && !(hasRewinds && runs.includes(former.runs)));
+        long startId = sameStart ? former.lineage.startId() : lineage.startId();
+        if (hasRewinds && startId == lineage.startId()) {
+            return this;
+        }
+        return new CheckpointVersion(
+                site,
+                kind,
+                new Lineage(startId, lineage.rewinds().join(former.lineage.rewinds())),
+                runs.join(former.runs),
+                passive,
+                hasRewinds || declaresConflict() ? conflictSites : former.conflictSites,
+                details,
+                null);
+    }
+
     private CheckpointVersion withRewinds(VersionVector rewinds, Set<String> sites) {
         return new CheckpointVersion(
                 site, kind, new Lineage(lineage.startId(), rewinds), runs, passive, sites, details, null);
     }
 
-    private boolean replacesRun(CheckpointVersion other) {
+    boolean replacesRun(CheckpointVersion other) {
         return lineage.rewinds().getCounter(other.site) >= other.getRun();
     }
 

@@ -462,6 +462,13 @@ public final class PositionState {
         discardUnconvertedCommits();
     }
 
+    /** Lets a translation replace the application's commit, because this site has lost a later one. */
+    void markCommitOutdated() {
+        imported = true;
+        translationExact = false;
+        checkpointsOutdated = false;
+    }
+
     void putRemoteCheckpoint(Checkpoint checkpoint) {
         rewindCheckpointLost = false;
         putCheckpoint(checkpoint);

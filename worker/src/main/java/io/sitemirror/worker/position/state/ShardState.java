@@ -46,6 +46,7 @@ public final class ShardState {
     public final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
     public final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
     public final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
+    public final CheckpointRecovery recovery = new CheckpointRecovery(this);
     private final List<PositionState> versionsToStore = new ArrayList<>();
     private final List<PositionState> requiredStores = new ArrayList<>();
 
@@ -228,6 +229,7 @@ public final class ShardState {
         markChanged(position);
         position.group.removePosition(position);
         seededPositions.remove(position);
+        recovery.removePosition(position);
         positionCount--;
         positionsByPartition.computeIfPresent(position.partition, (partition, positions) -> {
             positions.remove(position);
@@ -344,6 +346,7 @@ public final class ShardState {
                             local.version().withKind(local.version().kind(), true))));
         }
         storeCommittedOffset(position, commit.offset(), commit.metadata(), true);
+        recovery.resumeRecovery(position);
     }
 
     /** Records that the committed offset is the result of merging checkpoints whose join is {@code lineage}. */
@@ -383,6 +386,7 @@ public final class ShardState {
                 own != null
                         ? own.withVersion(internVersion(version))
                         : new Checkpoint(internVersion(version), converted.position(), commit.metadata()));
+        recovery.resumeRecovery(position);
     }
 
     /** Applies the expiry or deletion of the committed offset, which {@link #confirmTopic} completes. */
@@ -464,8 +468,14 @@ public final class ShardState {
         }
     }
 
-    /** Replaces the checkpoint of another site. */
-    public void mergeCheckpoint(PositionState position, Checkpoint checkpoint) {
+    /** Merges a checkpoint of another site. */
+    public void mergeCheckpoint(PositionState position, Checkpoint received) {
+        replaceCheckpoint(
+                position,
+                recovery.recoverRemoteCheckpoint(position, received, position.findCheckpoint(received.getSite())));
+    }
+
+    void replaceCheckpoint(PositionState position, Checkpoint checkpoint) {
         Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
         if (checkpoint.equals(previous)) {
             return;

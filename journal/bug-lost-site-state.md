@@ -1,0 +1,23 @@
+# A site that had lost commits or state moved every site's position
+
+**Found by** the independent tests of site life cycles and of positions. The loss of the state topic's tail was known from the simulation.
+
+**Symptoms.** After a site's restore, the healthy sites fell from 900 to 100. After the deletion of `__sitemirror.checkpoints`, a rewound group skipped 380 records, and
+another repeated 1,000. A rebuilt site's seed replaced its own former commit.
+
+**Cause.** A received checkpoint replaced the last one of its site unconditionally, so the only intact copy was destroyed. A site that had a commit refused its returned checkpoint.
+
+**Fix.** A site never reuses a run, goes back within one, or forgets a rewind. `Checkpoint.recoverFrom` restores these invariants. The receiver applies it to each checkpoint and
+returns the result if it differs, and the source applies it to the returned one (`CheckpointRecovery`). No format changes.
+
+| Rejected on paper | Reason |
+|---|---|
+| Withhold exports until all sites have returned theirs | A first start looks the same, and two starting sites would wait for each other. It misses a restore, whose state is consistent. |
+| The receiver ignores the site until it has repaired its version | A worker of a6ff76c never repairs it |
+| A new run takes the returned start ID | It hides the conflict with a consumer that starts at `latest` in a rebuilt site |
+| A restored origin takes the returned offset | An offline backup reuses leader epochs, so the offset can pass new records |
+
+**Tests.** `StateLossTest`; 9 of its 10 cases failed before.
+
+**What remains.** A consumer that commits at a restored site before the return continues from the restored offset, even if a lost rewind was below it.
+A restored origin keeps its own offset, and repeats what the group had left unread at the backup.

@@ -1,0 +1,169 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.testing.SimulatedLog;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site that has lost commits or stored state, to a restore or to the deletion of the state topic, moves no position. */
+class StateLossTest extends CommitScenario {
+    private record Backup(SimulatedSite site, long offsetsEndOffset, long stateEndOffset) {}
+
+    @Test
+    void restoredSiteRegainsItsLaterCommit() {
+        Backup backup = commitAndBackUp(east, 200);
+        commitAndWait(east, 900);
+
+        restoreBackup(backup);
+
+        assertPositions(900, 900, 900);
+    }
+
+    @Test
+    void consumerThatRepeatsRecordsAtARestoredSiteLowersNoOtherSite() {
+        Backup backup = commitAndBackUp(east, 200);
+        commitAndWait(east, 900);
+        east.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+        restoreBackup(backup, () -> east.commitPosition(GROUP, ORIGIN, 210), 3);
+
+        commitAndWait(east, 220);
+        assertPositions(900, 220, 900);
+
+        commitAndWait(east, 950);
+        assertPositions(950, 950, 950);
+    }
+
+    @Test
+    void restoredSiteRegainsItsLaterRewind() {
+        Backup backup = commitAndBackUp(east, 500);
+        commitAndWait(east, 20);
+
+        restoreBackup(backup);
+        assertPositions(20, 20, 20);
+
+        commitAndWait(east, 30);
+        assertPositions(30, 30, 30);
+    }
+
+    /** Its log may have other records at the lost offsets, so it keeps the restored commit. */
+    @Test
+    void restoredOriginLowersNoCopyUntilItsGroupCommits() {
+        Backup backup = commitAndBackUp(north, 200);
+        commitAndWait(north, 900);
+
+        restoreBackup(backup);
+        assertPositions(200, 900, 900);
+
+        commitAndWait(north, 210);
+        assertPositions(210, 210, 210);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownRewindSurvivesTheLossOfTheState(boolean compacted) {
+        commitAndWait(east, 500);
+        mesh.advanceSeconds(10);
+        commitAndWait(north, 20);
+        commitAndWait(north, 120);
+        mesh.advanceSeconds(10);
+        assertPositions(120, 120, 120);
+        north.coordinator.listener = (commit, recordOffset, replacesOffset) ->
+                assertThat(commit.offset()).as("translation at north").isEqualTo(120);
+
+        deleteState(north, compacted);
+        mesh.advanceSeconds(15);
+
+        assertPositions(120, 120, 120);
+        mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void progressAfterAnotherSitesRewindSurvivesTheLossOfTheState(boolean compacted) {
+        commitAndWait(north, 20);
+        for (long offset = 100; offset <= 800; offset += 100) {
+            commitAndWait(east, offset);
+        }
+
+        deleteState(east, compacted);
+        commitAndWait(east, 850);
+        commitAndWait(east, 900);
+        assertPositions(900, 900, 900);
+
+        mesh.advanceSeconds(15);
+        assertPositions(900, 900, 900);
+        mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
+    }
+
+    @Test
+    void progressAfterARewindSurvivesTheLossOfTheStatesTail() {
+        mesh.advanceSeconds(12);
+        SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        long stateEndOffset = stateLog.getEndOffset();
+        commitAndWait(north, 20);
+        commitAndWait(east, 800);
+        mesh.advanceSeconds(10);
+
+        east.killWorkers();
+        stateLog.truncate(stateEndOffset);
+        east.restoreWorkers();
+        mesh.advanceSeconds(15);
+
+        assertPositions(800, 800, 800);
+    }
+
+    @Test
+    void seedOfARebuiltSiteReplacesNoCommit() {
+        commitAndWait(east, 900);
+        restoreBackup(
+                new Backup(east, 0, 0),
+                () -> {
+                    mesh.isolateSite(east);
+                    east.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+                    east.commitPosition(GROUP, "east", 7);
+                },
+                10);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        assertPositions(900, 900, 900);
+    }
+
+    private Backup commitAndBackUp(SimulatedSite site, long offset) {
+        commitAndWait(site, offset);
+        mesh.advanceSeconds(12);
+        return new Backup(
+                site,
+                site.coordinator.getLog(GroupRecord.TOPIC, GROUP).getEndOffset(),
+                site.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).getEndOffset());
+    }
+
+    private void restoreBackup(Backup backup) {
+        restoreBackup(backup, () -> {}, 15);
+    }
+
+    private void restoreBackup(Backup backup, Runnable beforeWorkersStart, int waitSeconds) {
+        SimulatedSite site = backup.site();
+        site.stopSite();
+        site.coordinator.truncateLog(GROUP, backup.offsetsEndOffset());
+        site.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(backup.stateEndOffset());
+        mesh.advanceSeconds(10);
+        beforeWorkersStart.run();
+        site.restoreWorkers();
+        mesh.advanceSeconds(waitSeconds);
+    }
+
+    private void deleteState(SimulatedSite site, boolean compacted) {
+        site.killWorkers();
+        if (compacted) {
+            site.coordinator.compactLog(GROUP);
+        }
+        site.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(0);
+        site.restoreWorkers();
+    }
+}
