@@ -1,4 +1,7 @@
-# A backward clock step stalls a worker (open)
+# A backward clock step stalled a worker
 
-Found by an independent stress test. `BrokerClient` and `NetworkClients` pass `Time.SYSTEM` to Kafka's back-offs. With a `Time` derived from `System.nanoTime()`,
-one run was current after 0.6 s instead of 97 s. That change lacks a regression test and is not applied. It does not cover the stock Admin and consumers.
+Found by an independent stress test: after a step of -120 s and a broker's restart, copies and positions stalled for 97 s. `BrokerClient` passed the wall clock to Kafka's
+metadata back-off, reconnect back-off and request timeouts. It now passes `MonotonicTime`, and the same test was current after 0.6 s.
+
+Test: `BrokerClientTest.requestTimesOutAfterABackwardClockStep`. Its first version stepped the clock before the request was sent, and passed without the fix.
+No cost. Kafka's stock Admin and consumer accept no clock, so topic administration can still wait for the length of a step.

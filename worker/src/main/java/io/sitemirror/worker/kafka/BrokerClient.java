@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka;
 
+import io.sitemirror.worker.runtime.DaemonThreads;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,9 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.HostResolver;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -36,6 +40,8 @@ public final class BrokerClient {
     public static final int ANY_BROKER = -1;
 
     private static final long CONNECTION_POLL_TIMEOUT_MS = 20;
+    private static final Executor DNS_EXECUTOR =
+            Executors.newCachedThreadPool(task -> DaemonThreads.createThread("dns", task));
 
     private record UnsentRequest(
             AbstractRequest.Builder<?> request,
@@ -60,17 +66,26 @@ public final class BrokerClient {
     private final TopicMetadata metadata;
     private final NetworkClient client;
 
+    private final Time time;
+    private final AddressReuseDetector addressReuse;
     private final int requestTimeoutMs;
 
     BrokerClient(Map<String, Object> clientProperties, Executor callbackExecutor) {
+        this(clientProperties, callbackExecutor, Time.SYSTEM, new DefaultHostResolver());
+    }
+
+    BrokerClient(
+            Map<String, Object> clientProperties, Executor callbackExecutor, Time systemTime, HostResolver resolver) {
+        time = new MonotonicTime(systemTime);
+        addressReuse = new AddressReuseDetector(resolver, DNS_EXECUTOR);
         this.callbackExecutor = callbackExecutor;
         AdminClientConfig config = new AdminClientConfig(clientProperties);
         LogContext logContext = new LogContext();
         requestTimeoutMs = config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
         metadata = new TopicMetadata(logContext);
-        Selector selector = NetworkClients.createSelector(config, metrics, buffers, logContext);
+        Selector selector = new BrokerSelector(config, metrics, time, buffers, logContext);
         router = new ConnectionRouter(selector, this::failQueuedRequests);
-        client = NetworkClients.createClient(config, metadata, selector, router, logContext);
+        client = NetworkClients.createClient(config, metadata, selector, router, time, resolver, logContext);
         metadata.addUpdateListener(() -> {
             unlistedBrokers.clear();
             // Retries reconnect to a fenced broker until this loop's metadata omits it too.
@@ -101,7 +116,7 @@ public final class BrokerClient {
 
     /** Fails the requests to brokers that the cluster has replaced, without waiting for their timeout. */
     void applyView(ClusterView view) {
-        if (router.applyView(view, client, Time.SYSTEM.milliseconds())) {
+        if (router.applyView(view, client, time.milliseconds())) {
             metadata.requestUpdate(true);
         }
     }
@@ -137,7 +152,7 @@ public final class BrokerClient {
             int timeoutMs,
             Consumer<R> onResponse,
             Consumer<KafkaException> onFailure) {
-        Node node = findNode(brokerId, connectionIndex, Time.SYSTEM.milliseconds());
+        Node node = findNode(brokerId, connectionIndex, time.milliseconds());
         if (node == null) {
             fail(
                     onFailure,
@@ -157,7 +172,7 @@ public final class BrokerClient {
             int timeoutMs,
             Consumer<R> onResponse,
             Consumer<KafkaException> onFailure) {
-        long nowMs = Time.SYSTEM.milliseconds();
+        long nowMs = time.milliseconds();
         if (node.id() < 0) {
             router.recordFallback(node, nowMs);
         }
@@ -176,17 +191,17 @@ public final class BrokerClient {
 
     /** Returns whether the broker has recently refused this connection while it served another. */
     public boolean isRefused(int brokerId, int connectionIndex) {
-        return router.isRefused(brokerId, connectionIndex, Time.SYSTEM.milliseconds());
+        return router.isRefused(brokerId, connectionIndex, time.milliseconds());
     }
 
     /** Returns whether a connection has ended since its last response. If it has not, a request that is sent in the same task uses that connection or fails. */
     public boolean isDisconnected(int brokerId, int connectionIndex) {
-        Node node = findNode(brokerId, connectionIndex, Time.SYSTEM.milliseconds());
+        Node node = findNode(brokerId, connectionIndex, time.milliseconds());
         return node == null || client.connectionFailed(node);
     }
 
     void poll(long timeoutMs) {
-        long nowMs = Time.SYSTEM.milliseconds();
+        long nowMs = time.milliseconds();
         long pollTimeoutMs = timeoutMs;
         for (Iterator<SendQueue> queues = sendQueues.values().iterator(); queues.hasNext(); ) {
             SendQueue queue = queues.next();
@@ -215,6 +230,9 @@ public final class BrokerClient {
         }
         client.poll(pollTimeoutMs, nowMs);
         router.closeFallbacks(client, nowMs);
+        if (addressReuse.refreshAddresses(metadata.fetch().nodes(), nowMs)) {
+            router.closeReusedAddresses(client, addressReuse);
+        }
         if (!connectingIds.isEmpty()) {
             List.copyOf(connectingIds).forEach(id -> redirectIfRefused(id, nowMs));
         }
@@ -265,7 +283,7 @@ public final class BrokerClient {
     /** A queued request must not reach the connection's successor; see {@link #isDisconnected}. */
     private void failQueuedRequests(String connectionId) {
         sendQueues.computeIfPresent(
-                connectionId, (id, queue) -> failUnsendableRequests(queue, Time.SYSTEM.milliseconds()) ? null : queue);
+                connectionId, (id, queue) -> failUnsendableRequests(queue, time.milliseconds()) ? null : queue);
     }
 
     /** Fails the requests whose connection failed or whose timeout elapsed, and returns whether none is left. */

@@ -75,6 +75,15 @@ final class ConnectionRouter {
         }
     }
 
+    /** Closes the connections whose address now belongs to another broker. */
+    void closeReusedAddresses(NetworkClient client, AddressReuseDetector detector) {
+        for (var channel : selector.channels()) {
+            if (channel.ready() && detector.isReused(Integer.parseInt(channel.id()), channel.socketAddress())) {
+                closeConnection(client, channel.id());
+            }
+        }
+    }
+
     /** Kafka's own choice, {@code leastLoaded}, takes an idle connection to a frozen broker for the best one. */
     LeastLoadedNode selectAnyBroker(NetworkClient client, LeastLoadedNode leastLoaded, long nowMs) {
         Node preferred = view.preferredBroker();

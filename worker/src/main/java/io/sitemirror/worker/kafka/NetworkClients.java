@@ -1,18 +1,15 @@
 package io.sitemirror.worker.kafka;
 
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.CommonClientConfigs;
-import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.HostResolver;
 import org.apache.kafka.clients.LeastLoadedNode;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.config.AbstractConfig;
-import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -23,27 +20,13 @@ final class NetworkClients {
 
     private NetworkClients() {}
 
-    static Selector createSelector(
-            AbstractConfig config, Metrics metrics, BufferRecycler buffers, LogContext logContext) {
-        return new Selector(
-                NetworkReceive.UNLIMITED,
-                config.getLong(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG),
-                metrics,
-                Time.SYSTEM,
-                "sitemirror",
-                Map.of(),
-                /* metricsPerConnection= */ false,
-                /* recordTimePerConnection= */ false,
-                ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
-                buffers,
-                logContext);
-    }
-
     static NetworkClient createClient(
             AbstractConfig config,
             Metadata metadata,
             Selector selector,
             ConnectionRouter router,
+            Time time,
+            HostResolver resolver,
             LogContext logContext) {
         List<String> bootstrapServers = config.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
         ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrapServers, metadata);
@@ -60,12 +43,12 @@ final class NetworkClients {
                 config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG),
                 config.getLong(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
                 config.getLong(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
-                Time.SYSTEM,
+                time,
                 /* discoverBrokerVersions= */ true,
                 new ApiVersions(),
                 /* throttleTimeSensor= */ null,
                 logContext,
-                new DefaultHostResolver(),
+                resolver,
                 /* clientTelemetrySender= */ null,
                 config.getLong(CommonClientConfigs.METADATA_RECOVERY_REBOOTSTRAP_TRIGGER_MS_CONFIG),
                 MetadataRecoveryStrategy.forName(
