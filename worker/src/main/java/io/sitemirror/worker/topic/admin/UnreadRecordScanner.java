@@ -1,45 +1,30 @@
 package io.sitemirror.worker.topic.admin;
 
-import static io.sitemirror.worker.topic.admin.TopicAdmin.DESCRIBE_TIMEOUT_MS;
-import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
-
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.kafka.fetch.RangeReader;
+import io.sitemirror.worker.topic.admin.GroupPositions.Position;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.GroupListing;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
-import org.apache.kafka.clients.admin.ListGroupsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
-/** Finds the consumer groups that have yet to read old records. */
+/** Finds the groups that have yet to read old records. */
 public final class UnreadRecordScanner {
-    private static final int MAX_GROUPS_PER_REQUEST = 200;
-
-    private record Position(String groupId, long offset) {}
 
     private record Backlog(String groupId, TopicPartition partition, long offset, long offsetCount) {}
 
-    private final Admin admin;
+    private final GroupPositions groupPositions;
     private final TopicAdmin topicAdmin;
     private final KafkaClients clients;
 
     UnreadRecordScanner(Admin admin, TopicAdmin topicAdmin, KafkaClients clients) {
-        this.admin = admin;
+        groupPositions = new GroupPositions(admin);
         this.topicAdmin = topicAdmin;
         this.clients = clients;
     }
@@ -49,7 +34,7 @@ public final class UnreadRecordScanner {
         if (minTimestamps.isEmpty()) {
             return Map.of();
         }
-        Map<TopicPartition, Position> positions = findLowestPositions(minTimestamps.keySet());
+        Map<TopicPartition, Position> positions = groupPositions.findLowestPositions(minTimestamps.keySet());
         Map<TopicPartition, Long> startOffsets =
                 topicAdmin.listOffsets(positions.keySet(), partition -> OffsetSpec.earliest());
         Map<TopicPartition, Long> endOffsets =
@@ -100,37 +85,5 @@ public final class UnreadRecordScanner {
             }
         }
         return groupIdsByTopic;
-    }
-
-    private Map<TopicPartition, Position> findLowestPositions(Set<TopicPartition> partitions) {
-        List<String> groupIds =
-                getResult(admin.listGroups(new ListGroupsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
-                                .all())
-                        .stream()
-                        .filter(group -> !group.type().equals(Optional.of(GroupType.SHARE)))
-                        .map(GroupListing::groupId)
-                        .toList();
-        Map<TopicPartition, Position> positions = new HashMap<>();
-        for (int start = 0; start < groupIds.size(); start += MAX_GROUPS_PER_REQUEST) {
-            fetchCommits(groupIds.subList(start, Math.min(groupIds.size(), start + MAX_GROUPS_PER_REQUEST)))
-                    .forEach((groupId, commits) -> commits.forEach((partition, commit) -> {
-                        if (commit != null && partitions.contains(partition)) {
-                            positions.merge(
-                                    partition,
-                                    new Position(groupId, commit.offset()),
-                                    BinaryOperator.minBy(Comparator.comparingLong(Position::offset)));
-                        }
-                    }));
-        }
-        return positions;
-    }
-
-    private Map<String, Map<TopicPartition, OffsetAndMetadata>> fetchCommits(List<String> groupIds) {
-        return getResult(admin.listConsumerGroupOffsets(
-                        groupIds.stream()
-                                .collect(Collectors.toMap(
-                                        groupId -> groupId, groupId -> new ListConsumerGroupOffsetsSpec())),
-                        new ListConsumerGroupOffsetsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
-                .all());
     }
 }

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.worker.topic.CopyInputs;
+import io.sitemirror.worker.topic.admin.UnreadRecordScanner;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,11 +18,13 @@ final class UnreadRecordGuard {
 
     private final Map<String, String> suspensionCauses = new HashMap<>();
     private final ReconcilerContext context;
+    private final UnreadRecordScanner scanner;
     private Map<String, Long> scannedBoundsMs = Map.of();
     private long lastScanNanos;
 
     UnreadRecordGuard(ReconcilerContext context) {
         this.context = context;
+        scanner = context.admin().createUnreadRecordScanner();
     }
 
     /** Scans the copies in {@code boundsMs}, which has their shorter retention times, if a scan is due. */
@@ -41,9 +44,7 @@ final class UnreadRecordGuard {
         suspensionCauses.clear();
         scannedBoundsMs = Map.of();
         try {
-            context.admin()
-                    .createUnreadRecordScanner()
-                    .findLaggingGroups(minTimestamps)
+            scanner.findLaggingGroups(minTimestamps)
                     .forEach((name, groupId) ->
                             suspensionCauses.put(name, "group " + groupId + " has yet to read its older records"));
         } catch (InterruptException e) {

@@ -28,40 +28,35 @@ import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** One broker with an authorizer as the site {@code harbor}, whose reconciliation cycles the test runs itself. */
 final class ReconcilerFixture implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final Map<String, String> BROKER_CONFIGS = Map.ofEntries(
+            Map.entry("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer"),
+            Map.entry("create.topic.policy.class.name", RestrictiveTopicPolicy.class.getName()),
+            Map.entry("log.initial.task.delay.ms", "0"),
+            Map.entry("log.retention.check.interval.ms", "100"),
+            Map.entry("min.insync.replicas", "2"),
+            Map.entry("share.coordinator.state.topic.replication.factor", "1"),
+            Map.entry("share.coordinator.state.topic.min.isr", "1"),
+            Map.entry("allow.everyone.if.no.acl.found", "true"),
+            Map.entry("log.message.timestamp.type", "LogAppendTime"),
+            Map.entry("log.message.timestamp.before.max.ms", "60000"));
 
     final ObservableValue<MirrorConfig> config = new ObservableValue<>(TestConfigs.createThreeSites(""));
     final ProblemRegistry problems = new ProblemRegistry();
     final Map<String, SiteExports> exports = new HashMap<>();
-    final EmbeddedKafka kafka = new EmbeddedKafka(
-            1,
-            Map.of(
-                    "authorizer.class.name",
-                    "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
-                    "create.topic.policy.class.name",
-                    RestrictiveTopicPolicy.class.getName(),
-                    "log.initial.task.delay.ms",
-                    "0",
-                    "log.retention.check.interval.ms",
-                    "100",
-                    "min.insync.replicas",
-                    "2",
-                    "allow.everyone.if.no.acl.found",
-                    "true",
-                    "log.message.timestamp.type",
-                    "LogAppendTime",
-                    "log.message.timestamp.before.max.ms",
-                    "60000"));
+    final EmbeddedKafka kafka = new EmbeddedKafka(1, BROKER_CONFIGS);
     final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
     final Admin admin = kafka.createAdmin();
     final InternalTopics internalTopics = new InternalTopics(admin, config, problems);
@@ -177,6 +172,20 @@ final class ReconcilerFixture implements AutoCloseable {
         TopicAdmin.getResult(admin.alterConsumerGroupOffsets(
                         groupId, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)))
                 .all());
+    }
+
+    /** Returns a member that has the partitions of {@code topic} and never commits. */
+    KafkaConsumer<String, String> joinGroup(String groupId, String topic) {
+        Map<String, Object> properties = new HashMap<>(kafka.getClientProperties());
+        properties.putAll(Map.of("group.id", groupId, "enable.auto.commit", false));
+        KafkaConsumer<String, String> member =
+                new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+        member.subscribe(List.of(topic));
+        await().atMost(TIMEOUT).pollInSameThread().until(() -> {
+            member.poll(Duration.ofMillis(50));
+            return !member.assignment().isEmpty();
+        });
+        return member;
     }
 
     /** Discards the leader's state in memory. */

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic.reconcile;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static io.sitemirror.worker.testing.TestTopics.createAcl;
 import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 import static io.sitemirror.worker.topic.reconcile.ReconcilerFixture.TIMEOUT;
@@ -29,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -266,6 +269,53 @@ class TopicReconciliationIT {
         harbor.deleteRecordsBefore(copy, 1);
         harbor.waitForRetentionCheck();
         assertThat(harbor.getStartOffset(copy)).isEqualTo(1);
+    }
+
+    @Test
+    void keepsOldRecordsForAMemberWithoutACommit() {
+        String copy = createBoundedCopyWithOldRecord("uncommitted-repartition");
+
+        try (KafkaConsumer<?, ?> member = harbor.joinGroup("uncommitted", copy)) {
+            assertThat(member.committed(member.assignment()).values()).containsOnlyNulls();
+            harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+
+            waitForProblem(copy, "group uncommitted has yet to read");
+            waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
+        }
+    }
+
+    @Test
+    void keepsOldRecordsForAShareGroup() {
+        String copy = createBoundedCopyWithOldRecord("shared-repartition");
+        harbor.runCyclesUntil(() -> assertThat(harbor.admin
+                        .alterShareGroupOffsets("shared", Map.of(new TopicPartition(copy, 0), 0L))
+                        .all())
+                .succeedsWithin(TIMEOUT));
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+
+        waitForProblem(copy, "group shared has yet to read");
+        waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
+    }
+
+    @Test
+    void keepsOldRecordsForAReaderWithoutAGroup() {
+        String copy = createBoundedCopyWithOldRecord("assigned-repartition");
+        harbor.deleteRecordsBefore(copy, 1);
+        harbor.produceOldRecord(copy, Duration.ofDays(10));
+        harbor.waitForRetentionCheck();
+
+        expectFailure(
+                "unread-records-expire",
+                "log start",
+                () -> assertThat(harbor.getStartOffset(copy)).as("log start").isEqualTo(1));
+    }
+
+    private String createBoundedCopyWithOldRecord(String name) {
+        String copy = "north." + name;
+        exportTopic(name, 1, Map.of("retention.ms", "-1", "segment.bytes", "1048576"));
+        waitForProblem(copy, "shorter retention.ms 604800000");
+        harbor.produceOldRecord(copy, Duration.ofDays(4));
+        return copy;
     }
 
     @Test
