@@ -72,6 +72,12 @@ public final class CopyConfigs {
         return INTERNED.computeIfAbsent(configs, key -> key);
     }
 
+    /** Returns whether {@code configs} have the timestamp limits that only workers set. */
+    public static boolean isCopyConfig(Map<String, String> configs) {
+        return MAX_TIMESTAMP_DIFFERENCE_MS.equals(configs.get(TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG))
+                && MAX_TIMESTAMP_DIFFERENCE_MS.equals(configs.get(TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG));
+    }
+
     /** Returns the configs that a copy must have. */
     public static Map<String, String> computeExpected(CopyInputs inputs) {
         Map<String, String> originConfigs = inputs.origin().configs();

@@ -23,6 +23,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,11 +77,35 @@ final class TopicDiscovery {
                 partitionCount = Math.max(partitionCount, stored.partitionCount());
                 configs = selectConfirmedConfigs(stored, configs, listingNanos, changes);
             }
+            if (isUnknownCopy(topic, stored)) {
+                configs = Map.of();
+                reportUnknownCopy(topic.name());
+            }
             entries.add(new Local(topic.name(), topic.topicId(), partitionCount, configs));
         }
         unconfirmedChanges = changes;
         entries.add(new ListingComplete());
         context.store().updateEntries(entries, deletions);
+    }
+
+    /** After a loss of the catalog, only its configs identify the copy of a site that is no longer configured. */
+    private boolean isUnknownCopy(ListedTopic topic, @Nullable Local stored) {
+        boolean wasExported = stored != null
+                && stored.topicId().equals(topic.topicId())
+                && !stored.configs().isEmpty();
+        return !wasExported
+                && topic.name().contains(".")
+                && CopyConfigs.isCopyConfig(configCache.getConfigs(topic.name()));
+    }
+
+    private void reportUnknownCopy(String name) {
+        context.problems()
+                .report(
+                        "topic_not_mirrored",
+                        name,
+                        "The topic of site " + context.site()
+                                + " is not mirrored, because it has the configs of a copy.",
+                        "If it is a removed site's copy, add it to topics.exclude. Otherwise delete its config message.timestamp.before.max.ms.");
     }
 
     /** Returns the configs to store, and adds {@code described} to {@code changes} if it differs from the stored ones. */

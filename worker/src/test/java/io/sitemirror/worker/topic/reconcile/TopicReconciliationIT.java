@@ -18,6 +18,8 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.CopyConfigs;
+import io.sitemirror.worker.topic.CopyInputs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.catalog.CatalogEntry;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -316,6 +319,22 @@ class TopicReconciliationIT {
         waitForProblem(copy, "shorter retention.ms 604800000");
         harbor.produceOldRecord(copy, Duration.ofDays(4));
         return copy;
+    }
+
+    @Test
+    void exportsNoCopyThatTheCatalogHasForgotten() {
+        OriginTopic origin = new OriginTopic("west", "orders", getOriginId("orders"), 1, Map.of());
+        getResult(harbor.admin
+                .createTopics(List.of(new NewTopic("west.orders", 1, (short) 1)
+                        .configs(CopyConfigs.computeExpected(CopyInputs.forNewCopy(origin, Map.of())))))
+                .all());
+        harbor.createTopic("west.local", 1);
+
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("west.local"));
+
+        assertThat(harbor.getCatalog().exportedTopics()).doesNotContainKey("west.orders");
+        waitForProblem("west.orders", "topic_not_mirrored");
     }
 
     @Test
