@@ -9,7 +9,7 @@ alarm when retention and compaction have run differently at the two sites. The c
 | One hash per record | about 3% of the data | yes |
 | One digest per range, and per-record hashes only for a range that differs (chosen) | about 100 bytes per partition per 50,000 records | yes |
 
-Both ends read with the stock `KafkaConsumer`, not with the worker's own fetch code, so a bug there cannot hide itself.
+Both ends first read with the stock `KafkaConsumer`. They now share the worker's [decoder](batch-codec.md), which bounds memory, so a bug there could hide itself.
 The command sends its requests through a local worker because only workers hold budget leases.
 
 **Compacted topics.** Ignoring every absent record would make the check unable to find a loss. The origin therefore also

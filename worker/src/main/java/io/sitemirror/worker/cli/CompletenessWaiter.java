@@ -11,6 +11,8 @@ import java.util.TreeSet;
 
 /** Waits for at most {@code timeout} until the workers confirm that copies are complete. */
 record CompletenessWaiter(StatusSource source, Duration timeout) {
+    static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     /** Bounds the time between a worker's measurement of the lag and its report. */

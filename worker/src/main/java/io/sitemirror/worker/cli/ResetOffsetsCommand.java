@@ -7,7 +7,6 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.TimestampSearch;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +31,6 @@ import picocli.CommandLine.Option;
         description =
                 "Move a stopped group to the first records at or after a time. Unlike Kafka's own lookup, this is exact in copies.")
 final class ResetOffsetsCommand implements Callable<Integer> {
-    private static final Duration COMPLETENESS_TIMEOUT = Duration.ofSeconds(10);
-
     record PartitionOffset(String topic, int partition, long offset) {}
 
     record Report(boolean executed, List<PartitionOffset> offsets) {}
@@ -129,7 +126,8 @@ final class ResetOffsetsCommand implements Callable<Integer> {
             return offsets;
         }
         try (WorkerClient workers = new WorkerClient(site)) {
-            Set<String> incompleteOrigins = new CompletenessWaiter(workers::fetchStatus, COMPLETENESS_TIMEOUT)
+            Set<String> incompleteOrigins = new CompletenessWaiter(
+                            workers::fetchStatus, CompletenessWaiter.DEFAULT_TIMEOUT)
                     .findIncompleteOrigins(origins, time.toInstant());
             if (!incompleteOrigins.isEmpty()) {
                 throw new IOException("The copies from " + String.join(", ", incompleteOrigins)

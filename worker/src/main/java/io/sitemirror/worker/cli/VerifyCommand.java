@@ -2,18 +2,24 @@ package io.sitemirror.worker.cli;
 
 import static io.sitemirror.worker.cli.Output.formatCount;
 
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.preflight.Findings;
-import io.sitemirror.worker.preflight.SiteTopics;
 import io.sitemirror.worker.status.Table;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.catalog.CatalogReader;
 import io.sitemirror.worker.verify.CopyVerifier;
 import io.sitemirror.worker.verify.DigestService;
 import io.sitemirror.worker.verify.VerificationReport;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -28,37 +34,54 @@ final class VerifyCommand implements Callable<Integer> {
     private Output output;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException {
         LocalSite site = options.loadSite();
-        try (WorkerClient workers = new WorkerClient(site);
-                Admin admin = site.createKafkaClients().createAdmin("verify")) {
+        try (WorkerClient workers = new WorkerClient(site)) {
             CopyVerifier.Origin relay =
                     DigestService.connectThrough(workers.getTransport(), site.name(), workers.findWorker(site.name()));
-            SiteTopics topics = SiteTopics.load(admin, site.config(), site.name());
+            TopicCatalog catalog = readCatalog(site);
             List<VerificationReport> origins = site.getOtherSites().parallelStream()
-                    .map(origin ->
-                            verifyOrigin(site, origin, relay, SiteTopics.listPartitions(topics.getCopies(origin))))
+                    .map(Failable.asFunction(origin -> verifyOrigin(site, origin, relay, workers, catalog)))
                     .toList();
             Report report = new Report(origins.stream().allMatch(VerificationReport::isVerified), origins);
             output.printReport(report, () -> printReport(report));
             return ExitCode.fromResult(report.verified());
-        } catch (ExecutionException e) {
-            throw new IOException("Cannot list the topics of site " + site.name() + ": " + e.getCause(), e);
+        }
+    }
+
+    private static TopicCatalog readCatalog(LocalSite site) throws IOException {
+        try (RangeReader reader = new BrokerRangeReader(site.createKafkaClients(), IsolationLevel.READ_UNCOMMITTED)) {
+            TopicCatalog catalog = CatalogReader.readCatalog(reader, site.name(), site.config());
+            if (!catalog.loaded()) {
+                throw new IOException("The workers of site " + site.name() + " have not listed its topics yet.");
+            }
+            return catalog;
+        } catch (KafkaException e) {
+            throw new IOException("Cannot list the copies of site " + site.name() + ": " + e.getMessage(), e);
         }
     }
 
     private VerificationReport verifyOrigin(
-            LocalSite site, String origin, CopyVerifier.Origin relay, List<TopicPartition> partitions) {
+            LocalSite site, String origin, CopyVerifier.Origin relay, WorkerClient workers, TopicCatalog catalog)
+            throws InterruptedException {
+        List<RemoteTopic> copies = catalog.remoteTopics().values().stream()
+                .filter(copy -> copy.origin().site().equals(origin))
+                .toList();
+        int partitionCount =
+                copies.stream().mapToInt(RemoteTopic::partitionCount).sum();
         return new CopyVerifier(
                         origin,
                         relay,
+                        () -> new CompletenessWaiter(workers::fetchStatus, CompletenessWaiter.DEFAULT_TIMEOUT)
+                                .findIncompleteOrigins(Set.of(origin), Instant.now())
+                                .isEmpty(),
                         progress -> output.showProgress("%s: %d of %d partitions, %s records"
                                 .formatted(
                                         origin,
                                         progress.getPartitionCount(),
-                                        partitions.size(),
+                                        partitionCount,
                                         formatCount(progress.getIdenticalRecords()))))
-                .verifyPartitions(site.createKafkaClients(), site.config().topics(), partitions);
+                .verifyCopies(site.createKafkaClients(), site.config().topics(), copies);
     }
 
     private void printReport(Report report) {
@@ -86,14 +109,26 @@ final class VerifyCommand implements Callable<Integer> {
                             difference.topic() + "-" + difference.partition() + ": " + difference.cause()));
             if (origin.getDifferenceCount() > 0) {
                 output.printLine(
-                        "  Fix: stop other writers of these topics. To copy one again, delete it at this site.");
+                        "  Fix: stop other writers of these topics. Deleting a copy copies it again, but destroys every record"
+                                + " that its origin no longer has, so save its records first.");
+            }
+            if (origin.isBehind()) {
+                output.printLine(origin.getOrigin() + ": a copy is absent, stopped or more than "
+                        + CompletenessWaiter.DEFAULT_TIMEOUT.toSeconds()
+                        + " s behind, so only the copied records were compared.");
+                output.printLine("  Fix: resolve what 'sitemirror status' shows, and repeat the command.");
+            }
+            if (!origin.getDivergedTopics().isEmpty()) {
+                output.printLine(origin.getOrigin()
+                        + ": these copies keep records that their origins have lost; do not delete them: "
+                        + Findings.summarizeNames(origin.getDivergedTopics()) + ".");
             }
             if (!origin.getReplacedTopics().isEmpty()) {
                 output.printLine(origin.getOrigin()
                         + ": the origins of these copies were recreated, so it is unknown whether they have all earlier records: "
                         + Findings.summarizeNames(origin.getReplacedTopics()) + ".");
                 output.printLine(
-                        "  Fix: let groups finish those records at the site with the longest copy. This ends when they expire or are deleted.");
+                        "  Fix: let groups finish those records at the site with the longest copy. This ends when they expire.");
             }
             if (origin.getError() != null) {
                 output.printLine(origin.getOrigin() + ": incomplete. " + origin.getError());

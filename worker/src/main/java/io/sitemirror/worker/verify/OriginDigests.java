@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 
 /** The origin's answer to one {@link DigestRequest}. */
-final class OriginDigests {
+final class OriginDigests implements RangeReader.RecordHandler {
     /** Keeps a response, at up to 33 bytes per record, below the link's message limit. */
     private static final int MAX_LISTED_RECORDS = 120_000;
 
@@ -60,7 +60,7 @@ final class OriginDigests {
         try (RangeReader reader = readerFactory.get()) {
             Map<TopicPartition, OffsetRange> ranges = reader.getLogRanges(digests.exportedRanges.keySet());
             ranges.replaceAll(digests::intersectWithRequest);
-            reader.readRanges(ranges, digests::addRecord);
+            reader.readRanges(ranges, digests);
         }
         return DigestResponse.newBuilder()
                 .addAllResults(states.stream().map(RangeState::buildResult).toList())
@@ -75,7 +75,14 @@ final class OriginDigests {
                 Math.min(log.endOffset(), state.range.getEndOffset()));
     }
 
-    private boolean addRecord(TopicPartition partition, LogRecord record) {
+    /** An earlier {@code cleanup.policy} may have compacted the range. */
+    @Override
+    public void handleCompactedOffsets(TopicPartition partition) {
+        Objects.requireNonNull(exportedRanges.get(partition)).result.setCompacted(true);
+    }
+
+    @Override
+    public boolean handleRecord(TopicPartition partition, LogRecord record) {
         RangeState state = Objects.requireNonNull(exportedRanges.get(partition));
         RecordDigest recordDigest = hasher.hashRecord(record, record.offset(), Arrays.asList(record.headers()));
         state.digest += recordDigest.getContentHash();

@@ -5,76 +5,111 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.proto.DigestRange;
 import io.sitemirror.worker.proto.DigestResult;
 import io.sitemirror.worker.proto.RecordDigest;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Compares one partition of a copy with its origin, one contiguous range of origin offsets at a time. */
 final class PartitionComparison {
+    static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
+
     private final List<RecordDigest> pendingRecords = new ArrayList<>();
-
-    /** For compacted topics: records absent from the copy that no later record with their key has superseded yet. */
-    private final Map<Long, Long> absentOffsetsByKeyHash = new Long2LongOpenHashMap();
-
+    private final IntList pendingEpochs = new IntArrayList();
+    private final CompactedKeys compactedKeys = new CompactedKeys();
+    private final UnmatchedRecords unmatched;
     private final TopicPartition partition;
     private final String originTopic;
-    private final boolean completeFromStart;
+    private final long adoptedEndOffset;
     private final VerificationReport report;
     private @Nullable OriginHeader lastHeader;
     private long firstOffset;
+    private long requiredEndOffset;
+
+    /** The origin offset after the last identical record, or the first that the copy must hold. */
+    private long confirmedEndOffset;
+
     private long trailingOffsets;
+    private boolean pendingRangeCompacted;
+    private boolean endsAfterOrigin;
     private boolean hasReplacedOrigin;
 
-    /** {@code completeFromStart} is whether the copy must also hold every origin record before its own first. */
+    /**
+     * @param firstOffset the origin offset from which the copy must be complete, or {@link #UNKNOWN_OFFSET}
+     * @param adoptedEndOffset the local offset up to which another replicator has written
+     */
     PartitionComparison(
-            TopicPartition partition, String originTopic, boolean completeFromStart, VerificationReport report) {
+            TopicPartition partition,
+            String originTopic,
+            long firstOffset,
+            long adoptedEndOffset,
+            VerificationReport report) {
         this.partition = partition;
         this.originTopic = originTopic;
-        this.completeFromStart = completeFromStart;
+        this.firstOffset = firstOffset;
+        this.adoptedEndOffset = adoptedEndOffset;
         this.report = report;
+        unmatched = new UnmatchedRecords(partition, report);
     }
 
     /** Adds the copy's next record. If it starts a new range, {@code comparePendingRange} runs first. */
     void addRecord(LogRecord record, RecordHasher hasher, Runnable comparePendingRange) {
         List<Header> headers = Arrays.asList(record.headers());
         OriginHeader header = OriginHeader.find(record.headers()).orElse(null);
+        if (record.offset() < adoptedEndOffset) {
+            report.uncomparableRecords++;
+            return;
+        }
         if (header == null) {
-            if (lastHeader == null) {
-                report.uncomparableRecords++;
-                firstOffset = Long.MAX_VALUE;
-            } else {
-                report.addDifference(
-                        partition, "the record at local offset " + record.offset() + " has no origin header");
-            }
+            report.addDifference(partition, "the record at local offset " + record.offset() + " has no origin header");
             return;
         }
         if (lastHeader == null) {
-            firstOffset = completeFromStart ? Math.min(firstOffset, header.offset()) : header.offset();
+            firstOffset = Math.min(firstOffset, header.offset());
+            confirmedEndOffset = firstOffset;
         } else if (!header.topicId().equals(lastHeader.topicId())) {
             comparePendingRange.run();
+            unmatched.resolveAsDifferences();
             firstOffset = 0;
-        } else if (header.offset() <= lastHeader.offset()) {
-            if (header.leaderEpoch() <= lastHeader.leaderEpoch()) {
+            confirmedEndOffset = 0;
+        } else if (header.offset() <= lastHeader.offset() || header.leaderEpoch() < lastHeader.leaderEpoch()) {
+            if (!pendingRecords.isEmpty()) {
+                comparePendingRange.run();
+            }
+            if (header.leaderEpoch() > lastHeader.leaderEpoch()
+                    || (header.offset() >= confirmedEndOffset && unmatched.hasCopiedRecords())) {
+                unmatched.resolveAsLostTail();
+                firstOffset = Math.min(header.offset(), confirmedEndOffset);
+                compactedKeys.discardDeletionsFrom(firstOffset);
+            } else if (header.offset() <= lastHeader.offset()) {
                 report.addDifference(
                         partition,
                         "origin offset " + header.offset() + " is repeated or out of order at local offset "
                                 + record.offset());
                 return;
             }
-            comparePendingRange.run();
-            firstOffset = header.offset();
         }
         lastHeader = header;
         pendingRecords.add(hasher.hashRecord(record, header.offset(), headers.subList(0, headers.size() - 1)));
+        pendingEpochs.add(header.leaderEpoch());
     }
 
-    int getAbsentKeyCount() {
-        return absentOffsetsByKeyHash.size();
+    /** Notes that the copy's log lacks offsets before its next record, whatever its {@code cleanup.policy} is now. */
+    void markCompacted() {
+        pendingRangeCompacted = true;
+    }
+
+    /** Extends the last range to {@code originEndOffset}, unless it is unknown where a copy without records starts. */
+    void requireEndOffset(long originEndOffset) {
+        requiredEndOffset = firstOffset == UNKNOWN_OFFSET ? 0 : originEndOffset;
+    }
+
+    CompactedKeys getCompactedKeys() {
+        return compactedKeys;
     }
 
     DigestRange createPendingRange() {
@@ -82,7 +117,7 @@ final class PartitionComparison {
                 .setTopic(originTopic)
                 .setPartition(partition.partition())
                 .setFirstOffset(firstOffset)
-                .setEndOffset(getEndOffset())
+                .setEndOffset(getRangeEndOffset())
                 .setDigest(pendingRecords.stream()
                         .mapToLong(RecordDigest::getContentHash)
                         .sum())
@@ -91,31 +126,38 @@ final class PartitionComparison {
 
     /** Applies the origin's answer for the range of {@link #createPendingRange}. */
     void applyResult(DigestResult result) {
-        boolean sameTopic =
-                lastHeader != null && lastHeader.topicId().toString().equals(result.getTopicId());
+        boolean sameTopic = lastHeader == null
+                ? !result.getTopicId().isEmpty()
+                : lastHeader.topicId().toString().equals(result.getTopicId());
         if (!sameTopic) {
             report.uncomparableRecords += pendingRecords.size();
             hasReplacedOrigin |=
                     !pendingRecords.isEmpty() && !result.getTopicId().isEmpty();
         } else if (result.getMatches()) {
-            report.identicalRecords += pendingRecords.size();
-            pendingRecords.forEach(record -> absentOffsetsByKeyHash.remove(record.getKeyHash()));
+            for (int index = 0; index < pendingRecords.size(); index++) {
+                compactedKeys.addOriginRecord(pendingRecords.get(index));
+                confirmRecord(index);
+            }
         } else {
             compareRecords(result);
         }
+        endsAfterOrigin = getEndOffset() > result.getLastStableOffset();
         trailingOffsets = Math.max(
                 0, result.getLastStableOffset() - Math.max(result.getLogStartOffset(), sameTopic ? getEndOffset() : 0));
         if (lastHeader != null) {
             firstOffset = getEndOffset();
         }
+        pendingRangeCompacted &= pendingRecords.isEmpty();
         pendingRecords.clear();
+        pendingEpochs.clear();
     }
 
     void finishComparison() {
-        absentOffsetsByKeyHash.values().stream()
-                .mapToLong(Long::longValue)
-                .sorted()
-                .forEach(this::reportMissingRecord);
+        if (endsAfterOrigin && unmatched.areSurplusBefore(Integer.MAX_VALUE)) {
+            unmatched.resolveAsLostTail();
+        }
+        unmatched.resolveAsDifferences();
+        compactedKeys.reportDifferences(cause -> report.addDifference(partition, cause));
         report.trailingOffsets += trailingOffsets;
         if (hasReplacedOrigin) {
             report.replacedTopics.add(partition.topic());
@@ -126,51 +168,70 @@ final class PartitionComparison {
     private void compareRecords(DigestResult result) {
         int copyIndex = 0;
         for (RecordDigest originRecord : result.getRecordsList()) {
-            copyIndex = skipRecordsAbsentAtOrigin(copyIndex, originRecord.getOffset(), result);
-            absentOffsetsByKeyHash.remove(originRecord.getKeyHash());
+            long offset = originRecord.getOffset();
+            copyIndex = skipRecordsAbsentAtOrigin(copyIndex, offset, result);
+            compactedKeys.addOriginRecord(originRecord);
             if (copyIndex < pendingRecords.size()
-                    && pendingRecords.get(copyIndex).getOffset() == originRecord.getOffset()) {
-                if (pendingRecords.get(copyIndex++).equals(originRecord)) {
-                    report.identicalRecords++;
+                    && pendingRecords.get(copyIndex).getOffset() == offset) {
+                if (pendingRecords.get(copyIndex).equals(originRecord)) {
+                    confirmRecord(copyIndex);
+                } else if (offset < confirmedEndOffset) {
+                    report.addLostRecords(partition, 1);
                 } else {
-                    report.addDifference(
-                            partition,
-                            "origin offset " + originRecord.getOffset() + " has different content in the copy");
+                    unmatched.addAltered(offset);
                 }
-            } else if (!result.getCompacted()) {
-                reportMissingRecord(originRecord.getOffset());
-            } else if (!originRecord.getTombstone()) {
-                absentOffsetsByKeyHash.put(originRecord.getKeyHash(), originRecord.getOffset());
+                copyIndex++;
+            } else if (offset >= confirmedEndOffset) {
+                if (result.getCompacted() || pendingRangeCompacted) {
+                    compactedKeys.addRecordAbsentFromCopy(originRecord);
+                } else {
+                    unmatched.addMissing(offset);
+                }
             }
         }
         skipRecordsAbsentAtOrigin(copyIndex, result.getListedEndOffset(), result);
-        if (result.getListedEndOffset() < getEndOffset()) {
+        if (result.getListedEndOffset() < getRangeEndOffset()) {
             report.addDifference(
                     partition,
-                    "origin offsets " + result.getListedEndOffset() + " to " + (getEndOffset() - 1)
+                    "origin offsets " + result.getListedEndOffset() + " to " + (getRangeEndOffset() - 1)
                             + " hold too many records that the copy lacks to list them");
         }
+    }
+
+    private void confirmRecord(int index) {
+        if (unmatched.areSurplusBefore(pendingEpochs.getInt(index))) {
+            unmatched.resolveAsLostTail();
+        }
+        unmatched.resolveAsDifferences();
+        report.identicalRecords++;
+        confirmedEndOffset =
+                Math.max(confirmedEndOffset, pendingRecords.get(index).getOffset() + 1);
     }
 
     /** Accounts for the pending records from {@code firstIndex} that lie below {@code endOffset}; returns the next index. */
     private int skipRecordsAbsentAtOrigin(int firstIndex, long endOffset, DigestResult result) {
         int index = firstIndex;
         for (; index < pendingRecords.size() && pendingRecords.get(index).getOffset() < endOffset; index++) {
-            long offset = pendingRecords.get(index).getOffset();
-            if (result.getCompacted() || offset < result.getLogStartOffset()) {
+            RecordDigest record = pendingRecords.get(index);
+            if (record.getOffset() < result.getLogStartOffset()) {
                 report.uncomparableRecords++;
+            } else if (record.getOffset() < confirmedEndOffset) {
+                report.addLostRecords(partition, 1);
+            } else if (result.getCompacted() && record.getOffset() < result.getLastStableOffset()) {
+                report.uncomparableRecords++;
+                compactedKeys.addRecordAbsentFromOrigin(record);
             } else {
-                report.addDifference(partition, "origin offset " + offset + " is in the copy but not at the origin");
+                unmatched.addSurplus(record.getOffset(), pendingEpochs.getInt(index));
             }
         }
         return index;
     }
 
-    private void reportMissingRecord(long originOffset) {
-        report.addDifference(partition, "origin offset " + originOffset + " is missing from the copy");
-    }
-
     private long getEndOffset() {
         return lastHeader == null ? 0 : lastHeader.offset() + 1;
+    }
+
+    private long getRangeEndOffset() {
+        return Math.max(getEndOffset(), requiredEndOffset);
     }
 }

@@ -25,8 +25,7 @@ final class RecordHasher {
 
     /** Hashes {@code record} with the offset and the headers that it has at its origin. */
     RecordDigest hashRecord(LogRecord record, long originOffset, List<Header> originHeaders) {
-        addBytes(record.key());
-        long keyHash = finishHash();
+        long keyHash = hashKey(record.key());
         addNumber(keyHash);
         addNumber(originOffset);
         addNumber(record.timestamp());
@@ -41,6 +40,11 @@ final class RecordHasher {
                 .setKeyHash(keyHash)
                 .setTombstone(record.value() == null)
                 .build();
+    }
+
+    long hashKey(@Nullable ByteBuffer key) {
+        addBytes(key);
+        return finishHash();
     }
 
     private void addBytes(@Nullable ByteBuffer bytes) {

@@ -9,15 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The result of comparing one origin's topics with their copies. Its getters are the fields of the JSON output. */
 public final class VerificationReport {
-    private static final int MAX_LISTED_DIFFERENCES = 100;
+    static final int MAX_LISTED_DIFFERENCES = 100;
 
     /** One record in which a copy differs from its origin. */
     public record Difference(String topic, int partition, String cause) {}
 
     private final List<Difference> differences = new ArrayList<>();
     private final String origin;
-    private long differenceCount;
+    private final Set<String> divergedTopics = new TreeSet<>();
     final Set<String> replacedTopics = new TreeSet<>();
+    boolean behind;
+    long differenceCount;
     int partitionCount;
     long identicalRecords;
     long uncomparableRecords;
@@ -31,8 +33,16 @@ public final class VerificationReport {
     }
 
     void addDifference(TopicPartition partition, String cause) {
-        if (differenceCount++ < MAX_LISTED_DIFFERENCES) {
+        differenceCount++;
+        if (differences.size() < MAX_LISTED_DIFFERENCES) {
             differences.add(new Difference(partition.topic(), partition.partition(), cause));
+        }
+    }
+
+    void addLostRecords(TopicPartition partition, long recordCount) {
+        if (recordCount > 0) {
+            uncomparableRecords += recordCount;
+            divergedTopics.add(partition.topic());
         }
     }
 
@@ -41,7 +51,17 @@ public final class VerificationReport {
     }
 
     public boolean isVerified() {
-        return error == null && differenceCount == 0 && replacedTopics.isEmpty();
+        return error == null && !behind && differenceCount == 0 && replacedTopics.isEmpty();
+    }
+
+    /** Returns whether the workers did not confirm that all copies exist and are complete until the command's start. */
+    public boolean isBehind() {
+        return behind;
+    }
+
+    /** Returns the copies that keep records which their origin has lost. */
+    public List<String> getDivergedTopics() {
+        return List.copyOf(divergedTopics);
     }
 
     /** Returns why the comparison is incomplete, or null. */
@@ -62,7 +82,7 @@ public final class VerificationReport {
         return identicalRecords;
     }
 
-    /** Counts copied records that the origin has deleted or compacted, or that another replicator wrote. */
+    /** Counts copied records that the origin has deleted, compacted or lost, or that another replicator wrote. */
     public long getUncomparableRecords() {
         return uncomparableRecords;
     }

@@ -1,5 +1,5 @@
 /**
- * Compares copies with their origins by digest. Both ends read with the stock consumer, so the result does not depend
- * on the code that made the copies. The command's thread reads the copies; one worker thread reads the origin.
+ * Compares copies with their origins by digest. It shares only the fetch code and the batch decoder with the code that
+ * made the copies. The command's thread reads the copies; one worker thread reads the origin.
  */
 package io.sitemirror.worker.verify;

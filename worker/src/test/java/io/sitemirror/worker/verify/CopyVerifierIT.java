@@ -2,21 +2,30 @@ package io.sitemirror.worker.verify;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.verify.VerificationReport.Difference;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -24,10 +33,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One cluster holds both an origin topic and a hand-written copy of it. */
 class CopyVerifierIT {
@@ -42,6 +55,8 @@ class CopyVerifierIT {
     private final TopicPartition copy = new TopicPartition("east." + topic, 0);
     private final long timestamp = System.currentTimeMillis();
     private Uuid topicId;
+    private boolean confirmed = true;
+    private Map<Integer, AdoptedPrefix> adoptedPrefixes = Map.of();
 
     @BeforeEach
     void writeOrigin() throws Exception {
@@ -61,17 +76,96 @@ class CopyVerifierIT {
     }
 
     @Test
-    void acceptsIdenticalCopyWithBacklogAndExpiredOrigin() throws Exception {
-        copyRecords("value", 0, 1, 2, 3);
+    void acceptsIdenticalCopyWithLaterWritesAndExpiredOrigin() throws Exception {
+        copyRecords("value", 0, 1, 2, 3, 4);
         admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
                 .all()
                 .get();
+        OriginTopic origin = new OriginTopic("east", topic, topicId, 1, Map.of());
 
-        VerificationReport report = verifyCopy("delete");
+        VerificationReport report = verifyAgainst(clients, createCopy(origin), createOrigin(clients, origin), () -> {
+            producer.send(createRecord(topic, 0, "later"));
+            producer.flush();
+            return true;
+        });
 
         assertThat(report.isVerified()).isTrue();
         assertThat(List.of(report.getIdenticalRecords(), report.getUncomparableRecords(), report.getTrailingOffsets()))
-                .containsExactly(3L, 1L, 1L);
+                .containsExactly(4L, 1L, 1L);
+    }
+
+    @Test
+    void failsIfWorkersDoNotConfirmCompleteness() throws Exception {
+        copyRecords("value", 0, 1);
+        confirmed = false;
+
+        VerificationReport report = verifyCopy("delete");
+
+        assertThat(report.isVerified()).isFalse();
+        assertThat(report.getDifferences()).isEmpty();
+    }
+
+    @Test
+    void namesTheRecordsOfAnEmptyCopyAndOfALostTail() throws Exception {
+        assertThat(verifyCopy("delete").getDifferenceCount()).isEqualTo(5);
+
+        copyRecords("value", 0, 1, 2, 3);
+        assertThat(listCauses("delete")).containsExactly("origin offset 4 is missing from the copy");
+    }
+
+    @Test
+    void acceptsRecordsWithoutHeaderOnlyInAnAdoptedPrefix() throws Exception {
+        producer.send(createRecord(copy.topic(), 0, "value")).get();
+        copyRecords("value", 1, 2, 3, 4);
+        assertThat(listCauses("delete")).contains("the record at local offset 0 has no origin header");
+
+        adoptedPrefixes = Map.of(0, new AdoptedPrefix(1, new OriginPosition(topicId, -1, 1)));
+        assertThat(verifyCopy("delete").isVerified()).isTrue();
+    }
+
+    /** The copy's history is a list of {@code VALUE:EPOCH:OFFSETS}, and the origin has {@code value} at 0 to 4. */
+    @ParameterizedTest
+    @CsvSource({
+        "value:0:012 lost:0:34 value:1:34, 2", // an unclean election
+        "value:0:012 lost:0:34 value:0:34, 2", // a restore
+        "value:0:01234 lost:0:56, 2", // no write since the loss
+        "value:0:0123 lost:1:23 value:0:4, 2", // the first leader returns
+        "value:0:01234 lost:1:23, 2"
+    })
+    void keptRecordsThatTheOriginHasLostAreNoDifference(String history, long lostCount) throws Exception {
+        for (String segment : history.split(" ", -1)) {
+            String[] fields = segment.split(":", -1);
+            for (int offset : fields[2].chars().map(Character::getNumericValue).toArray()) {
+                copyRecord(KEYS.get(offset % KEYS.size()), fields[0], Integer.parseInt(fields[1]), offset);
+            }
+        }
+
+        VerificationReport report = verifyCopy("delete");
+
+        assertThat(report.getDifferences()).isEmpty();
+        assertThat(report.getDivergedTopics()).containsExactly(copy.topic());
+        assertThat(List.of(report.getIdenticalRecords(), report.getUncomparableRecords()))
+                .containsExactly(5L, lostCount);
+    }
+
+    @Test
+    void recordThatFollowsALostTailMustNotBeMissing() throws Exception {
+        copyRecords("value", 0, 1, 2);
+        copyRecords("lost", 3, 4);
+        copyRecord("d", "value", 1, 4);
+
+        assertThat(listCauses("delete")).containsExactly("origin offset 3 is missing from the copy");
+    }
+
+    @Test
+    void namesAKeyWhoseTombstoneTheCopyLacks() throws Exception {
+        copyRecords("value", 0, 1, 2, 3, 4);
+        producer.send(new ProducerRecord<>(topic, 0, timestamp, "unknown", (String) null));
+        producer.send(new ProducerRecord<>(topic, 0, timestamp, "b", (String) null))
+                .get();
+
+        assertThat(listCauses("compact"))
+                .containsExactly("the origin has deleted the key of the record at local offset 1");
     }
 
     @Test
@@ -94,20 +188,55 @@ class CopyVerifierIT {
     void acceptsOnlySupersededGapsInCompactedCopy() throws Exception {
         copyRecords("value", 2, 3, 4);
 
-        assertThat(verifyCopy("compact").getDifferences())
-                .extracting(Difference::cause)
-                .containsExactly("origin offset 1 is missing from the copy");
+        assertThat(listCauses("compact")).containsExactly("origin offset 1 is missing from the copy");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsCompactionUnderAnEarlierPolicy(boolean originCompacted) throws Exception {
+        copyRecords("value", 0, 1, 2, 3, 4);
+        compactTopic(originCompacted ? topic : copy.topic(), () -> {
+            producer.send(createRollingRecord(topic));
+            ProducerRecord<String, String> record = createRollingRecord(copy.topic());
+            record.headers().add(OriginHeader.KEY, new OriginHeader(topicId, 0, 5).encode());
+            producer.send(record);
+        });
+
+        VerificationReport report = verifyCopy("delete");
+
+        assertThat(report.getDifferences()).isEmpty();
+        assertThat(report.getIdenticalRecords()).isEqualTo(5);
+    }
+
+    @Test
+    void abortedRecordsAndMarkersAreNotTakenForCompaction() throws Exception {
+        copyRecords("value", 1, 2, 3, 4);
+        Map<String, Object> properties = new HashMap<>(kafka.getClientProperties());
+        properties.put("transactional.id", topic);
+        try (var aborter = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+            aborter.initTransactions();
+            aborter.beginTransaction();
+            aborter.send(createRecord(topic, 0, "aborted")).get();
+            aborter.abortTransaction();
+            aborter.beginTransaction();
+            aborter.send(createRecord(topic, 0, "value")).get();
+            aborter.commitTransaction();
+        }
+        copyRecord("a", "aborted", 0, 5);
+        copyRecord("a", "value", 0, 7);
+
+        await().untilAsserted(() -> assertThat(listCauses("delete"))
+                .containsExactly(
+                        "origin offset 0 is missing from the copy",
+                        "origin offset 5 is in the copy but not at the origin"));
     }
 
     @Test
     void revealsNothingAboutUnexportedTopic() throws Exception {
         copyRecords("value", 0, 1);
 
-        VerificationReport report = verifyAgainst(
-                clients,
-                topic,
-                request -> OriginDigests.answerRequest(
-                        request, Map.of(), () -> new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED)));
+        VerificationReport report = verifyAgainst(request -> OriginDigests.answerRequest(
+                request, Map.of(), () -> new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED)));
 
         assertThat(List.of(report.getIdenticalRecords(), report.getUncomparableRecords(), report.getTrailingOffsets()))
                 .containsExactly(0L, 2L, 0L);
@@ -125,8 +254,8 @@ class CopyVerifierIT {
     }
 
     @Test
-    void failsIfOriginIsUnreachable() {
-        VerificationReport report = verifyAgainst(clients, topic, request -> {
+    void failsIfOriginIsUnreachable() throws Exception {
+        VerificationReport report = verifyAgainst(request -> {
             throw new IOException("link is down");
         });
 
@@ -168,12 +297,12 @@ class CopyVerifierIT {
     static final class VerifierMain {
         private VerifierMain() {}
 
-        public static void main(String[] arguments) {
+        public static void main(String[] arguments) throws InterruptedException {
             KafkaClients clients = new KafkaClients(Map.of("bootstrap.servers", arguments[0]));
             OriginTopic origin = new OriginTopic("east", arguments[1], Uuid.fromString(arguments[2]), 1, Map.of());
-            System.out.println(
-                    verifyAgainst(clients, origin.name(), createOrigin(clients, origin))
-                                    .getIdenticalRecords() + " identical records");
+            System.out.println(verifyAgainst(clients, createCopy(origin), createOrigin(clients, origin), () -> true)
+                            .getIdenticalRecords()
+                    + " identical records");
         }
     }
 
@@ -184,17 +313,66 @@ class CopyVerifierIT {
         return record;
     }
 
+    /** Returns a record that is more than {@code segment.ms} later than the others. */
+    private ProducerRecord<String, String> createRollingRecord(String topicName) {
+        return new ProducerRecord<>(topicName, 0, timestamp + 1_000, "e", "value");
+    }
+
+    /** Waits until the cleaner has removed offset 0, once {@code segmentRoll} has closed its segment. */
+    private void compactTopic(String name, Runnable segmentRoll) throws Exception {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+        List<AlterConfigOp> changes = Stream.of(
+                        new ConfigEntry("cleanup.policy", "compact"), new ConfigEntry("segment.ms", "100"))
+                .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+                .toList();
+        admin.incrementalAlterConfigs(Map.of(resource, changes)).all().get();
+        await().until(() -> admin.describeConfigs(List.of(resource))
+                .all()
+                .get()
+                .get(resource)
+                .get("segment.ms")
+                .value()
+                .equals("100"));
+        segmentRoll.run();
+        producer.flush();
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            List<Long> offsets = new ArrayList<>();
+            try (BrokerRangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED)) {
+                reader.readRanges(
+                        reader.getLogRanges(List.of(new TopicPartition(name, 0))),
+                        (partition, record) -> offsets.add(record.offset()));
+            }
+            return offsets.get(0) > 0;
+        });
+    }
+
     private void copyRecords(String value, int... originOffsets) throws Exception {
         for (int originOffset : originOffsets) {
-            ProducerRecord<String, String> record = createRecord(copy.topic(), originOffset, value);
-            record.headers().add(OriginHeader.KEY, new OriginHeader(topicId, 0, originOffset).encode());
-            producer.send(record).get();
+            copyRecord(KEYS.get(originOffset), value, 0, originOffset);
         }
     }
 
-    private VerificationReport verifyCopy(String cleanupPolicy) {
-        OriginTopic originTopic = new OriginTopic("east", topic, topicId, 1, Map.of("cleanup.policy", cleanupPolicy));
-        return verifyAgainst(clients, topic, createOrigin(clients, originTopic));
+    private void copyRecord(String key, String value, int leaderEpoch, int originOffset) throws Exception {
+        ProducerRecord<String, String> record = new ProducerRecord<>(copy.topic(), 0, timestamp, key, value);
+        record.headers()
+                .add("trace", "1".getBytes(UTF_8))
+                .add(OriginHeader.KEY, new OriginHeader(topicId, leaderEpoch, originOffset).encode());
+        producer.send(record).get();
+    }
+
+    private List<String> listCauses(String cleanupPolicy) throws InterruptedException {
+        return verifyCopy(cleanupPolicy).getDifferences().stream()
+                .map(Difference::cause)
+                .toList();
+    }
+
+    private VerificationReport verifyCopy(String cleanupPolicy) throws InterruptedException {
+        return verifyAgainst(createOrigin(
+                clients, new OriginTopic("east", topic, topicId, 1, Map.of("cleanup.policy", cleanupPolicy))));
+    }
+
+    private static RemoteTopic createCopy(OriginTopic origin) {
+        return new RemoteTopic(origin, "east." + origin.name(), Uuid.ZERO_UUID, 1, 0, true);
     }
 
     private static CopyVerifier.Origin createOrigin(KafkaClients clients, OriginTopic topic) {
@@ -204,11 +382,15 @@ class CopyVerifierIT {
                 () -> new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED));
     }
 
-    private static VerificationReport verifyAgainst(KafkaClients clients, String topic, CopyVerifier.Origin origin) {
-        return new CopyVerifier("east", origin, progress -> {})
-                .verifyPartitions(
-                        clients,
-                        TestConfigs.createThreeSites("").topics(),
-                        List.of(new TopicPartition("east." + topic, 0)));
+    private VerificationReport verifyAgainst(CopyVerifier.Origin origin) throws InterruptedException {
+        RemoteTopic remoteTopic = createCopy(new OriginTopic("east", topic, topicId, 1, Map.of()));
+        return verifyAgainst(clients, remoteTopic.withAdoptedPrefixes(adoptedPrefixes), origin, () -> confirmed);
+    }
+
+    private static VerificationReport verifyAgainst(
+            KafkaClients clients, RemoteTopic copy, CopyVerifier.Origin origin, CopyVerifier.Workers workers)
+            throws InterruptedException {
+        return new CopyVerifier("east", origin, workers, progress -> {})
+                .verifyCopies(clients, TestConfigs.createThreeSites("").topics(), List.of(copy));
     }
 }

@@ -71,7 +71,7 @@ public final class BrokerRangeReader implements RangeReader {
                         new TopicIdPartition(Uuid.ZERO_UUID, partition),
                         LogPosition.ofOffset(range.firstOffset()),
                         isolation,
-                        new RangeListener(partition, range.endOffset(), handler)))));
+                        new RangeListener(partition, range, handler)))));
         waitForOperations(nonEmptyRanges.size());
     }
 
@@ -139,12 +139,14 @@ public final class BrokerRangeReader implements RangeReader {
         private final long endOffset;
         private final RecordHandler handler;
 
-        // This belongs to the caller's thread.
+        // These belong to the caller's thread.
         private boolean finished;
+        private long nextOffset;
 
-        RangeListener(TopicPartition partition, long endOffset, RecordHandler handler) {
+        RangeListener(TopicPartition partition, OffsetRange range, RecordHandler handler) {
             this.partition = partition;
-            this.endOffset = endOffset;
+            endOffset = range.endOffset();
+            nextOffset = range.firstOffset();
             this.handler = handler;
         }
 
@@ -157,13 +159,39 @@ public final class BrokerRangeReader implements RangeReader {
             long size = chunk.batches().stream().mapToLong(LogBatch::size).sum();
             addQueuedBytes(size);
             results.add(() -> {
-                if (!finished && (!chunk.batches().stream().allMatch(this::readBatch) || lastChunk)) {
+                if (!finished && (!readChunk(chunk) || lastChunk)) {
                     finished = true;
                     pendingCount--;
                     eventLoop.execute(() -> closeCursor(partition));
                 }
                 eventLoop.execute(() -> addQueuedBytes(-size));
             });
+        }
+
+        private boolean readChunk(LogChunk chunk) {
+            nextOffset = Math.max(nextOffset, chunk.logStartOffset());
+            for (LogBatch batch : chunk.batches()) {
+                if (nextOffset >= chunk.firstOmittedOffset()) {
+                    nextOffset = batch.baseOffset();
+                }
+                advanceToOffset(batch.baseOffset());
+                if (!readBatch(batch)) {
+                    return false;
+                }
+                if (batch.isMarker()) {
+                    nextOffset = batch.lastOffset() + 1;
+                }
+                advanceToOffset(batch.lastOffset() + 1);
+            }
+            nextOffset = chunk.nextPosition().offset();
+            return true;
+        }
+
+        private void advanceToOffset(long offset) {
+            if (nextOffset < Math.min(offset, endOffset)) {
+                handler.handleCompactedOffsets(partition);
+            }
+            nextOffset = Math.max(nextOffset, offset);
         }
 
         /** Returns whether to read the next batch. It decodes no record after the range, which may be unreadable. */
@@ -173,6 +201,8 @@ public final class BrokerRangeReader implements RangeReader {
             }
             try (RecordIterator records = batch.records().get()) {
                 for (LogRecord record = records.readNext(); record != null; record = records.readNext()) {
+                    advanceToOffset(record.offset());
+                    nextOffset = record.offset() + 1;
                     if (record.offset() >= endOffset
                             || !handler.handleRecord(partition, record)
                             || record.offset() == endOffset - 1) {

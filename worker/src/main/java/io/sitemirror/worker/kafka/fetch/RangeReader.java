@@ -14,6 +14,9 @@ public interface RangeReader extends AutoCloseable {
     interface RecordHandler {
         /** Returns whether to read further records of {@code partition}. */
         boolean handleRecord(TopicPartition partition, LogRecord record);
+
+        /** Reports that compaction has removed offsets before the next record. Aborted batches can hide that. */
+        default void handleCompactedOffsets(TopicPartition partition) {}
     }
 
     /** Returns each partition's range from its log start to its last readable offset. */
