@@ -68,7 +68,7 @@ abstract class AbstractSite {
 
     private final AbstractMesh<?> mesh;
     private final Duration clockSkew;
-    private final int shardCount;
+    private int shardCount;
 
     AbstractSite(AbstractMesh<?> mesh, String name) {
         this.mesh = mesh;
@@ -108,6 +108,11 @@ abstract class AbstractSite {
                 .collect(Collectors.toMap(
                         origin -> origin, origin -> List.of(alive.get(origins.indexOf(origin) % alive.size()))));
         return new SiteAssignment(name, 1, alive, alive.get(0), List.of(), sinkOwners, owners);
+    }
+
+    /** Adds a partition to {@code __consumer_offsets} and the state topics. The site must be stopped. */
+    void addShard() {
+        coordinator.increasePartitionCount(++shardCount);
     }
 
     void killWorkers() {

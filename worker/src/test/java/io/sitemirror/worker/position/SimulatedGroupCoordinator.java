@@ -71,7 +71,7 @@ final class SimulatedGroupCoordinator {
     private final Set<String> deletedTopics = new HashSet<>();
     private final SimulatedCluster cluster;
     private final Scheduler clock;
-    private final long[] readOffsets;
+    private long[] readOffsets;
     private long nextProducerId = FIRST_APPLICATION_PRODUCER_ID;
 
     SimulatedGroupCoordinator(SimulatedCluster cluster, Scheduler clock, int shardCount) {
@@ -147,6 +147,17 @@ final class SimulatedGroupCoordinator {
     void compactLog(String group) {
         readLogs();
         getLog(GroupRecord.TOPIC, group).compactByKey();
+    }
+
+    /** As in Kafka, a group that then belongs to another partition loses its offsets. */
+    void increasePartitionCount(int partitionCount) {
+        readLogs();
+        offsets.keySet()
+                .removeIf(key -> ClampedPosition.getGroupPartition(key.group(), partitionCount)
+                        != getPartition(GroupRecord.TOPIC, key.group()).partition());
+        readOffsets = Arrays.copyOf(readOffsets, partitionCount);
+        Stream.of(GroupRecord.TOPIC, ShardId.STATE_TOPIC, ClampedPosition.TOPIC)
+                .forEach(topic -> cluster.increasePartitionCount(topic, partitionCount));
     }
 
     void truncateLog(String group, long offset) {
@@ -297,7 +308,7 @@ final class SimulatedGroupCoordinator {
         return rejections;
     }
 
-    private LogRecord createCommit(String group, TopicPartition partition, @Nullable OffsetAndMetadata offset) {
+    LogRecord createCommit(String group, TopicPartition partition, @Nullable OffsetAndMetadata offset) {
         return CoordinatorRecords.createCommit(group, partition, offset, 4, clock.getCurrentTimeMillis());
     }
 

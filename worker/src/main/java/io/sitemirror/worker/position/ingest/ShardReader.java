@@ -165,11 +165,12 @@ public final class ShardReader {
         }
     }
 
+    /** Returns whether {@code record} is of no application's group in this shard. */
     private boolean takeControlRecord(GroupRecord record) {
         boolean control = record.group().equals(session.getControlGroup());
         if (control) {
             claim.applyRecord(record);
         }
-        return control;
+        return control || !session.getShard().containsGroup(record.group());
     }
 }

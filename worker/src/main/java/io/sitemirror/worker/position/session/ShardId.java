@@ -37,11 +37,16 @@ public record ShardId(int index, int count) {
         return new TopicPartition(ClampedPosition.TOPIC, index);
     }
 
+    /** A partition also holds outdated records of other groups if partitions were added to the topic. */
+    public boolean containsGroup(String group) {
+        return ClampedPosition.getGroupPartition(group, count) == index;
+    }
+
     /** Returns the group that holds the {@link ShardClaim}. It is in this shard, and has the workers' ACL prefix. */
     public String findControlGroup() {
         return IntStream.iterate(0, suffix -> suffix + 1)
                 .mapToObj(suffix -> NAME_PREFIX + suffix)
-                .filter(group -> ClampedPosition.getGroupPartition(group, count) == index)
+                .filter(this::containsGroup)
                 .findFirst()
                 .orElseThrow();
     }

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -61,6 +62,20 @@ public final class StateCodec {
         } catch (IndexOutOfBoundsException e) {
             throw new IOException("A record has an invalid table index: " + e.getMessage(), e);
         }
+    }
+
+    /** Removes the records of the groups that {@code isOwnGroup} rejects, and returns their tombstones. */
+    static List<KeyValue> removeOtherGroups(Map<ByteBuffer, ByteBuffer> records, Predicate<String> isOwnGroup)
+            throws IOException {
+        List<KeyValue> tombstones = new ArrayList<>();
+        for (var keys = records.keySet().iterator(); keys.hasNext(); ) {
+            StoredCheckpointKey key = StoredCheckpointKey.parseFrom(skipVersion(keys.next()));
+            if ((key.hasSubscription() || key.hasBlockIndex()) && !isOwnGroup.test(key.getGroup())) {
+                keys.remove();
+                tombstones.add(createRecord(key.toBuilder(), null));
+            }
+        }
+        return tombstones;
     }
 
     private static StoredShardProgress restoreRecords(Map<ByteBuffer, ByteBuffer> records, ShardState state)

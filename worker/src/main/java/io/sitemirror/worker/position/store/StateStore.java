@@ -1,13 +1,17 @@
 package io.sitemirror.worker.position.store;
 
+import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.position.session.ShardClaim;
 import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.session.WriteDelay;
 import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -132,8 +136,11 @@ public final class StateStore {
 
     private void restoreState(FencedPartition.Content content, BiConsumer<StoredShardProgress, Set<Long>> onLoaded) {
         StoredShardProgress progress;
+        List<KeyValue> tombstones;
         try {
-            progress = StateCodec.restoreState(StateRecords.selectRecords(content), state);
+            Map<ByteBuffer, ByteBuffer> records = StateRecords.selectRecords(content);
+            tombstones = StateCodec.removeOtherGroups(records, session.getShard()::containsGroup);
+            progress = StateCodec.restoreState(records, state);
         } catch (IOException e) {
             session.fail(new KafkaException(
                     "Cannot decode " + session.getShard().getStatePartition() + ": " + e.getMessage(), e));
@@ -142,6 +149,7 @@ public final class StateStore {
         if (StateRecords.isLegacyState(content)) {
             StateRecords.copyLegacyRecords(content, partition);
         }
+        tombstones.forEach(tombstone -> StateRecords.putRecord(partition, tombstone));
         Set<Long> producerIds = new LinkedHashSet<>(content.transactionalProducerIds());
         if (progress.hasStandbyProducerId()) {
             producerIds.add(progress.getStandbyProducerId());

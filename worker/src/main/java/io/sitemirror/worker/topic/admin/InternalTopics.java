@@ -21,6 +21,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -70,8 +71,8 @@ public final class InternalTopics implements AutoCloseable {
      * Creates a compacted topic unless it exists. Failures are reported as problems and retried until {@link #close}.
      *
      * @param extraConfigs topic configs that override the defaults at creation
-     * @return the topic's description, whose partition count differs from {@code partitionCount} if the topic existed
-     *     with another; the future never completes exceptionally
+     * @return the topic's description, whose partition count exceeds {@code partitionCount} if the topic existed
+     *     with more; the future never completes exceptionally
      */
     public CompletableFuture<TopicDescription> ensureTopic(
             String name, int partitionCount, Map<String, String> extraConfigs) {
@@ -118,11 +119,15 @@ public final class InternalTopics implements AutoCloseable {
                 }
                 TopicDescription description = TopicAdmin.getResult(TopicAdmin.describeTopic(admin, name));
                 if (!missing && name.startsWith(TopicNames.INTERNAL_PREFIX)) {
-                    correctAutoCreatedTopic(description, partitionCount, extraConfigs);
+                    correctAutoCreatedTopic(name, extraConfigs);
                 }
-                problems.clear(PROBLEM_KIND, name);
-                result.complete(description);
-                return;
+                if (description.partitions().size() >= partitionCount) {
+                    problems.clear(PROBLEM_KIND, name);
+                    result.complete(description);
+                    return;
+                }
+                missing = false;
+                addPartitions(name, partitionCount);
             } catch (KafkaException e) {
                 missing = e instanceof UnknownTopicOrPartitionException;
                 if (!missing && !closed && !(e instanceof TopicExistsException)) {
@@ -133,11 +138,20 @@ public final class InternalTopics implements AutoCloseable {
         }
     }
 
+    private void addPartitions(String name, int partitionCount) {
+        try {
+            TopicAdmin.getResult(admin.createPartitions(Map.of(name, NewPartitions.increaseTo(partitionCount)))
+                    .all());
+        } catch (InvalidPartitionsException e) {
+            // Another worker has added them, or the description was outdated.
+        }
+    }
+
     /** Any client's metadata request can make a broker recreate a deleted topic, whose records would then expire. */
-    private void correctAutoCreatedTopic(TopicDescription topic, int partitionCount, Map<String, String> extraConfigs) {
+    private void correctAutoCreatedTopic(String name, Map<String, String> extraConfigs) {
         Map<String, String> configs = new HashMap<>(DEFAULT_CONFIGS);
         configs.putAll(extraConfigs);
-        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
         Config current;
         try {
             current = TopicAdmin.getResult(
@@ -153,10 +167,6 @@ public final class InternalTopics implements AutoCloseable {
                 .value()
                 .equals(configs.get(TopicConfig.CLEANUP_POLICY_CONFIG))) {
             return;
-        }
-        if (topic.partitions().size() < partitionCount) {
-            TopicAdmin.getResult(admin.createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(partitionCount)))
-                    .all());
         }
         TopicAdmin.getResult(admin.incrementalAlterConfigs(Map.of(resource, TopicAdmin.toOperations(configs)))
                 .all());

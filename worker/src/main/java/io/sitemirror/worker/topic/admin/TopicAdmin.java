@@ -106,6 +106,25 @@ public final class TopicAdmin {
         return describeOffsetsTopic(admin).partitions().size();
     }
 
+    /** Completes with whether {@code __consumer_offsets} has received a record in a partition from {@code firstIndex} on. */
+    public Future<Boolean> checkOffsetsPartitionsUsed(int firstIndex) {
+        return admin.describeTopics(List.of(GroupRecord.TOPIC))
+                .allTopicNames()
+                .toCompletionStage()
+                .thenCompose(descriptions -> admin.listOffsets(
+                                descriptions.values().stream()
+                                        .flatMap(description -> description.partitions().stream())
+                                        .filter(info -> info.partition() >= firstIndex)
+                                        .collect(Collectors.toMap(
+                                                info -> new TopicPartition(GroupRecord.TOPIC, info.partition()),
+                                                info -> OffsetSpec.latest())),
+                                new ListOffsetsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
+                        .all()
+                        .toCompletionStage())
+                .thenApply(ends -> ends.values().stream().anyMatch(end -> end.offset() > 0))
+                .toCompletableFuture();
+    }
+
     /** Returns the effective configs by topic. */
     public Map<String, Map<String, String>> describeConfigs(
             Collection<String> names, BiConsumer<String, KafkaException> onFailure) {

@@ -81,6 +81,7 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
     private volatile Map<String, String> clusterIds = Map.of();
     private @Nullable MirrorConfig publishedConfig;
     private @Nullable Site storedSite;
+    private @Nullable OffsetsExpansionDetector expansionDetector;
     private long publishedOffset;
 
     private CatalogStore(
@@ -211,6 +212,10 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
                     fatalError.complete("Topic " + CatalogLog.TOPIC + " was deleted, or the Kafka cluster of site "
                             + site + " was rebuilt. Start the worker again.");
                 }
+                if (expansionDetector != null && expansionDetector.isExpanded()) {
+                    fatalError.complete("Partitions were added to " + GroupRecord.TOPIC + " at site " + site
+                            + ", and the brokers now use them. Start the worker again.");
+                }
             }
             Thread.currentThread().interrupt();
         } finally {
@@ -276,7 +281,10 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
                         site,
                         storedSite.shardCount());
             }
-            identity.complete(new SiteIdentity(clusterId, storedSite.shardCount(), admin.getOffsetsPartitionCount()));
+            int offsetsPartitionCount = admin.getOffsetsPartitionCount();
+            expansionDetector =
+                    new OffsetsExpansionDetector(() -> admin.checkOffsetsPartitionsUsed(offsetsPartitionCount));
+            identity.complete(new SiteIdentity(clusterId, storedSite.shardCount(), offsetsPartitionCount));
         }
     }
 

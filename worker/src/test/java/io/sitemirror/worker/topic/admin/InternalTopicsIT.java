@@ -12,6 +12,7 @@ import io.sitemirror.worker.topic.TopicNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,21 @@ class InternalTopicsIT {
                                 .value())
                         .isEqualTo("compact");
             });
+        }
+    }
+
+    @Test
+    void addsMissingPartitionsToACompactedTopic() throws Exception {
+        String name = TopicNames.INTERNAL_PREFIX + "expanded";
+        try (Admin admin = EmbeddedKafka.getShared().createAdmin();
+                InternalTopics topics = new InternalTopics(
+                        admin, new ObservableValue<>(TestConfigs.createThreeSites("")), new ProblemRegistry())) {
+            assertThat(topics.ensureTopic(name, 1, Map.of())).succeedsWithin(TIMEOUT);
+
+            assertThat(topics.ensureTopic(name, 3, Map.of())
+                            .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                            .partitions())
+                    .hasSize(3);
         }
     }
 }
