@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Accesses a group's state with the consumer's credentials. Each client is created on first use. Not thread-safe. */
 final class BrokerGroupState implements GroupState {
-    /** The replay ends of a group are the committed offsets of the group with this prefix. */
-    private static final String REPLAY_GROUP_PREFIX = "__sitemirror.rewinds.";
-
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
@@ -97,7 +94,7 @@ final class BrokerGroupState implements GroupState {
 
     @Override
     public long readReplayEnd(TopicPartition partition) {
-        return fetchOffset(REPLAY_GROUP_PREFIX + group, partition)
+        return fetchOffset(ClampedPosition.REPLAY_GROUP_PREFIX + group, partition)
                 .map(OffsetAndMetadata::offset)
                 .orElse(0L);
     }
@@ -106,7 +103,8 @@ final class BrokerGroupState implements GroupState {
     public void writeReplayEnd(TopicPartition partition, long originOffset) {
         awaitResult(getAdmin()
                 .alterConsumerGroupOffsets(
-                        REPLAY_GROUP_PREFIX + group, Map.of(partition, new OffsetAndMetadata(originOffset)))
+                        ClampedPosition.REPLAY_GROUP_PREFIX + group,
+                        Map.of(partition, new OffsetAndMetadata(originOffset)))
                 .all());
     }
 

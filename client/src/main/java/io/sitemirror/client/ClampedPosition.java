@@ -20,6 +20,12 @@ public record ClampedPosition(OriginPosition unclamped, long committedOffset) {
     /** The compacted topic, which is partitioned like {@code __consumer_offsets}. */
     public static final String TOPIC = "__sitemirror.clamped-positions";
 
+    /**
+     * The prefix of the group in which a group's record filters store their seeks. Its committed offsets are the origin
+     * offsets below which the group is replaying records on purpose.
+     */
+    public static final String REPLAY_GROUP_PREFIX = "__sitemirror.rewinds.";
+
     private static final byte VERSION = 1;
     private static final int VALUE_SIZE = 37;
 

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.position.commit.CommitContext;
 import io.sitemirror.worker.position.commit.ProducerPool;
+import io.sitemirror.worker.position.commit.ReplayDetector;
 import io.sitemirror.worker.position.commit.ShardCommitter;
 import io.sitemirror.worker.position.commit.TransactionScheduler;
 import io.sitemirror.worker.position.commit.TranslationPlanner;
@@ -123,7 +124,13 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                 context.problems(),
                 source -> Objects.requireNonNullElse(importProgress.getTranslatedNanos(source), startNanos));
         activity = new ActivityDetector(scheduler);
-        planner = new TranslationPlanner(state, summary, context.offsets(), scheduler, activity);
+        planner = new TranslationPlanner(
+                state,
+                summary,
+                context.offsets(),
+                scheduler,
+                activity,
+                new ReplayDetector(session, state)::checkCommit);
         inbox = new CheckpointInbox(state, planner);
         claim = new ShardClaim(session);
         producers = new ProducerPool(session, claim, transactionScheduler);

@@ -250,6 +250,29 @@ final class SimulatedGroupCoordinator {
         }
 
         @Override
+        public void fetchOffsets(
+                String group, Consumer<Map<TopicPartition, Long>> onResult, Consumer<KafkaException> onFailure) {
+            cluster.getBrokers()
+                    .runWhenReadable(
+                            getPartition(GroupRecord.TOPIC, group),
+                            () -> cluster.sendRequest(process, () -> listOffsets(group), onResult, onFailure));
+        }
+
+        private Map<TopicPartition, Long> listOffsets(String group) {
+            if (getLog(GroupRecord.TOPIC, group).getHealth() == SimulatedLog.Health.LEADERLESS) {
+                throw new CoordinatorNotAvailableException("The offsets partition of " + group + " has no leader.");
+            }
+            readLogs();
+            Map<TopicPartition, Long> result = new HashMap<>();
+            offsets.forEach((key, entry) -> {
+                if (key.group().equals(group)) {
+                    result.put(key.partition(), entry.commit().offset());
+                }
+            });
+            return result;
+        }
+
+        @Override
         public void appendBatch(
                 TopicPartition partition, ProduceBatch batch, Runnable onSuccess, Consumer<KafkaException> onFailure) {
             cluster.submitProduceRequest(() -> cluster.sendWrite(

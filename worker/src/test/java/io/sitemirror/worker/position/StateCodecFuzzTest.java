@@ -82,7 +82,8 @@ public class StateCodecFuzzTest {
                         new ShardSummary(new ProblemRegistry(), source -> 0),
                         SITE.workers.get(0).translator,
                         MESH.simulation,
-                        new ActivityDetector(MESH.simulation))
+                        new ActivityDetector(MESH.simulation),
+                        position -> {})
                 .planWrites();
         new CommitConverter(state, SITE.workers.get(0).translator).convertCommits(0, group -> {});
         new ExpirySweep(state, MESH.simulation, 0).runStep(Duration.ZERO);

@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.testing.SimulatedLog;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lifetime of a position that is ahead of the local copy. */
@@ -59,6 +65,49 @@ class UnclampedPositionTest extends PositionScenario {
 
         assertThat(readClampedPosition()).isNull();
         assertPositions(300, 300, 300);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 0, 300", "500, -1, 300", "0, 0, 500", "150, 0, 500"})
+    void keepsTheCommitOfAReplayThatARecordFilterHasStored(long replayEnd, int leaderEpoch, long expectedPosition) {
+        harbor.setEndOffset(ORIGIN, 200);
+        commitAndWait(north, 500);
+        harbor.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(1);
+        harbor.setEndOffset(ORIGIN, 1_000);
+
+        TopicPartition partition = harbor.getPartition(ORIGIN);
+        String replayGroup = ClampedPosition.REPLAY_GROUP_PREFIX + GROUP;
+        SimulatedLog replayLog = harbor.coordinator.getLog(GroupRecord.TOPIC, replayGroup);
+        harbor.coordinator.commitOffset(replayGroup, partition, new OffsetAndMetadata(replayEnd));
+        harbor.coordinator.commitOffset(
+                GROUP, partition, new OffsetAndMetadata(300 + harbor.getShift(ORIGIN), Optional.of(leaderEpoch), ""));
+        harbor.leaveGroup(GROUP);
+        // Only the next owner can read the stored seek.
+        replayLog.setHealth(SimulatedLog.Health.LEADERLESS);
+        mesh.advanceSeconds(5);
+        harbor.killWorkers();
+        replayLog.setHealth(SimulatedLog.Health.WRITABLE);
+        mesh.restoreAll();
+        mesh.advanceSeconds(20);
+
+        assertPositions(expectedPosition, expectedPosition, expectedPosition);
+    }
+
+    @Test
+    void commitOfTheUnchangedOffsetEndsTheClampedPosition() {
+        harbor.setEndOffset(ORIGIN, 200);
+        commitAndWait(north, 500);
+        harbor.joinGroup(GROUP, List.of(ORIGIN));
+        harbor.coordinator.commitOffset(
+                GROUP, harbor.getPartition(ORIGIN), new OffsetAndMetadata(200 + harbor.getShift(ORIGIN)));
+        mesh.advanceSeconds(10);
+
+        ClampedPosition position = readClampedPosition();
+        KnownBug.expectFailure(
+                "interceptor-unchanged-commit",
+                "clamped position",
+                () -> assertThat(position).as("clamped position").isNull());
     }
 
     private @Nullable ClampedPosition readClampedPosition() {

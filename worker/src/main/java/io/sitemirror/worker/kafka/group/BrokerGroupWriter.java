@@ -22,6 +22,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -155,13 +157,32 @@ public final class BrokerGroupWriter implements GroupWriter {
                 .map(result -> Objects.toString(result.metadata(), ""))
                 .findFirst()
                 .orElse(""));
-        coordinators.send(
-                group,
-                statePool,
-                OffsetFetchRequest.Builder.forTopicNames(data, false),
-                brokers.getRequestTimeoutMs(),
-                requireSuccess(onResponse, onFailure),
-                onFailure);
+        sendOffsetFetch(group, data, onResponse, onFailure);
+    }
+
+    @Override
+    public void fetchOffsets(
+            String group, Consumer<Map<TopicPartition, Long>> onResult, Consumer<KafkaException> onFailure) {
+        OffsetFetchRequestData data = new OffsetFetchRequestData()
+                .setGroups(
+                        List.of(new OffsetFetchRequestGroup().setGroupId(group).setTopics(null)));
+        Consumer<OffsetFetchResponse> onResponse = response -> {
+            Map<TopicPartition, Long> offsets = new HashMap<>();
+            for (var topic : response.group(group).topics()) {
+                for (var result : topic.partitions()) {
+                    offsets.put(new TopicPartition(topic.name(), result.partitionIndex()), result.committedOffset());
+                }
+            }
+            onResult.accept(offsets);
+        };
+        Consumer<KafkaException> onError = error -> {
+            if (error instanceof GroupIdNotFoundException || error instanceof GroupAuthorizationException) {
+                onResult.accept(Map.of());
+            } else {
+                onFailure.accept(error);
+            }
+        };
+        sendOffsetFetch(group, data, onResponse, onError);
     }
 
     @Override
@@ -206,6 +227,20 @@ public final class BrokerGroupWriter implements GroupWriter {
     @Override
     public CoordinatorReplicas getCoordinatorReplicas() {
         return replicaCache.getReplicas();
+    }
+
+    private void sendOffsetFetch(
+            String group,
+            OffsetFetchRequestData data,
+            Consumer<OffsetFetchResponse> onResponse,
+            Consumer<KafkaException> onFailure) {
+        coordinators.send(
+                group,
+                statePool,
+                OffsetFetchRequest.Builder.forTopicNames(data, false),
+                brokers.getRequestTimeoutMs(),
+                requireSuccess(onResponse, onFailure),
+                onFailure);
     }
 
     private static <R extends AbstractResponse> Consumer<R> requireSuccess(

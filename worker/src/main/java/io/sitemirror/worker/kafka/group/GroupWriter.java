@@ -46,6 +46,9 @@ public interface GroupWriter {
     void fetchMetadata(
             String group, TopicPartition partition, Consumer<String> onResult, Consumer<KafkaException> onFailure);
 
+    /** Fetches all committed offsets of {@code group}. It has none if it does not exist or may not be described. */
+    void fetchOffsets(String group, Consumer<Map<TopicPartition, Long>> onResult, Consumer<KafkaException> onFailure);
+
     /** Sends {@code batch} once. It is durable only when it can be read, which may be after {@code onSuccess}. */
     void appendBatch(
             TopicPartition partition, ProduceBatch batch, Runnable onSuccess, Consumer<KafkaException> onFailure);

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,10 @@ public final class TranslationPlanner {
     private final Scheduler clock;
     private final ActivityDetector activity;
     private final TranslationSelector selector;
+
+    /** See {@link ReplayDetector#checkCommit}. */
+    private final Consumer<PositionState> replayCheck;
+
     private long evaluationCount;
     private long retryNanos = Long.MIN_VALUE;
     private long rejectionRetryNanos = Long.MIN_VALUE;
@@ -73,7 +78,9 @@ public final class TranslationPlanner {
             ShardSummary summary,
             OffsetTranslator offsets,
             Scheduler clock,
-            ActivityDetector activity) {
+            ActivityDetector activity,
+            Consumer<PositionState> replayCheck) {
+        this.replayCheck = replayCheck;
         this.state = state;
         this.summary = summary;
         this.offsets = offsets;
@@ -218,12 +225,14 @@ public final class TranslationPlanner {
         } else if (!state.getScope().includesPartition(position.partition)) {
             summary.setState(position, TranslationState.NO_PARTITION, source, merge);
         } else if (activity.isProtected(position, kind)) {
+            replayCheck.accept(position);
             if (!activity.hasMembers(position)) {
                 deferredPositions.add(position);
             }
             summary.setState(position, TranslationState.ACTIVE, source, merge);
         } else {
-            Write write = state.confirmTopic(position, offsets)
+            replayCheck.accept(position);
+            Write write = state.confirmTopic(position, offsets) && !position.needsReplayCheck()
                     ? selector.selectTranslation(position, merge, candidates)
                     : null;
             if (write != null) {

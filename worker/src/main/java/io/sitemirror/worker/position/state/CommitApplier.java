@@ -79,6 +79,9 @@ public final class CommitApplier {
                 : Objects.requireNonNullElse(own, version).details().patterns();
         version =
                 state.internVersion(version.withDetails(new CommitDetails(patterns, details.exact(), details.gaps())));
+        if (position.getUnclamped() != null) {
+            position.setClampedEndOffset(position.getUnclamped().offset());
+        }
         if (rewind || (commit.leaderEpoch() < 0 && commit.offset() != position.getCommittedOffset())) {
             state.setUnclamped(position, null);
         }

@@ -63,6 +63,9 @@ public final class PositionState {
 
     private @Nullable OriginPosition unclamped;
 
+    /** The unclamped origin offset below which the local run started, until it reaches that or rewinds; otherwise 0. */
+    private long clampedEndOffset;
+
     /** The lineage of {@link #committedOffset}, or null if the group has had no offset since it was last deleted. */
     private @Nullable Lineage lineage;
 
@@ -117,6 +120,9 @@ public final class PositionState {
 
     /** How many changes must become durable before the next translation. */
     private int requiredStoreCount;
+
+    /** Whether the stored seeks were read after the last commit. */
+    private boolean replayChecked;
 
     private boolean refreshDue;
     private TranslationState translationState = TranslationState.NONE;
@@ -329,6 +335,23 @@ public final class PositionState {
         return committedOffset != NO_OFFSET && !imported;
     }
 
+    /** Returns whether the last commit is a rewind if a record filter has stored a seek. */
+    public boolean needsReplayCheck() {
+        return clampedEndOffset > 0 && !replayChecked && unconvertedCommit == null;
+    }
+
+    long getClampedEndOffset() {
+        return clampedEndOffset;
+    }
+
+    void setClampedEndOffset(long originOffset) {
+        clampedEndOffset = originOffset;
+    }
+
+    void finishReplayCheck() {
+        replayChecked = true;
+    }
+
     void discardUnconvertedCommits() {
         unconvertedCommit = null;
         earlierUnconvertedCommit = null;
@@ -393,6 +416,7 @@ public final class PositionState {
                 .setImported(imported)
                 .setDisplaced(displaced)
                 .setTranslationExact(translationExact)
+                .setClampedEndOffset(clampedEndOffset)
                 .setRewindCheckpointLost(rewindCheckpointLost)
                 .setRetirementTimeMs(retirementTimeMs)
                 .setRemovalPending(removalPending)
@@ -414,6 +438,7 @@ public final class PositionState {
         history.readFrom(stored);
         displaced = stored.getDisplaced();
         translationExact = stored.getTranslationExact();
+        clampedEndOffset = stored.getClampedEndOffset();
         rewindCheckpointLost = stored.getRewindCheckpointLost();
         retirementTimeMs = stored.getRetirementTimeMs();
         removalPending = stored.getRemovalPending();
@@ -431,6 +456,8 @@ public final class PositionState {
         }
         unconvertedCommit = commit;
         lineage = commit.version().lineage();
+        replayChecked = false;
+        clampedEndOffset = rewind ? 0 : clampedEndOffset;
     }
 
     void finishConversion(LocalCommit commit) {
@@ -444,6 +471,7 @@ public final class PositionState {
         committedOffset = offset;
         metadataHash = metadata.hashCode();
         imported = isImported;
+        clampedEndOffset = hasOwnCommit() ? clampedEndOffset : 0;
         if (offset != NO_OFFSET) {
             localTopicId = topicId == null ? localTopicId : topicId;
             removalPending = false;

@@ -373,6 +373,9 @@ public final class ShardState {
             }
             position.setLocalTopicId(topicId);
         }
+        if (converted.position().offset() >= position.getClampedEndOffset()) {
+            position.setClampedEndOffset(0);
+        }
         OriginPosition unclamped = position.getUnclamped();
         if (unclamped != null && converted.position().offset() >= unclamped.offset()) {
             setUnclamped(position, null);
@@ -460,6 +463,10 @@ public final class ShardState {
         subscriptionsToStore.add(new SubscriptionKey(group, key));
         groupsToSeed.add(group);
         for (PositionState position : group.positions.values()) {
+            if (position.getUnclamped() != null && position.isImported()) {
+                // A successor cannot translate again under the new members, and would lose the clamped position.
+                requireStore(position);
+            }
             if (position.isDisplaced()) {
                 position.clearDisplacement();
                 requestStore(position);
@@ -486,6 +493,7 @@ public final class ShardState {
         CheckpointVersion version = checkpoint.version();
         if (previous == null || !previous.version().equals(version)) {
             if (position.lacksRewind(version.lineage())) {
+                position.setClampedEndOffset(0);
                 setUnclamped(position, null);
             }
             requireStore(position);
@@ -534,6 +542,22 @@ public final class ShardState {
     /** Makes the committed offset this site's checkpoint, because it is in use here and its source cannot supply it. */
     public void adoptCommittedOffset(PositionState position) {
         exportCommittedOffset(position, createSupersedingVersion(position));
+    }
+
+    /** Makes the last commit a rewind if the group's record filters replay the records below its clamped checkpoint. */
+    public void applyReplayEnd(PositionState position, long replayEndOffset) {
+        position.finishReplayCheck();
+        Lineage lineage = position.getLineage();
+        if (lineage != null
+                && replayEndOffset >= position.getClampedEndOffset()
+                && !position.mergeVersions().isIndependent()) {
+            withholdExport(position);
+            exportCommittedOffset(
+                    position,
+                    internVersion(CheckpointVersion.createRewind(
+                            position.getVersions(), scope.site(), lineage, clock.getCurrentTimeMillis())));
+            setUnclamped(position, null);
+        }
     }
 
     void exportCommittedOffset(PositionState position, CheckpointVersion version) {

@@ -170,11 +170,17 @@ class BrokerGroupWriterIT {
         await().atMost(TIMEOUT)
                 .ignoreExceptions()
                 .until(() -> fetchMetadata(key).isEmpty());
+        assertThat(fetchAllOffsets()).isEmpty();
 
         runOnEventLoop(result ->
                 writer.commitMetadata(group, key, "claim", () -> result.complete(null), result::completeExceptionally));
 
         assertThat(fetchMetadata(key)).isEqualTo("claim");
+        assertThat(fetchAllOffsets()).isEqualTo(Map.of(key, 0L));
+    }
+
+    private Map<TopicPartition, Long> fetchAllOffsets() throws Exception {
+        return runOnEventLoop(result -> writer.fetchOffsets(group, result::complete, result::completeExceptionally));
     }
 
     private String fetchMetadata(TopicPartition key) throws Exception {
