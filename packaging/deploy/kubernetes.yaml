@@ -47,11 +47,12 @@ spec:
             httpGet: {path: /health, port: http}
             periodSeconds: 2
           resources:
-            requests: {cpu: "1", memory: 1536Mi}
+            requests: {cpu: "2", memory: 3Gi}
             limits: {memory: 3Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
+            # A process that is not root cannot use SYS_NICE, so position threads have no priority here.
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: config, mountPath: /etc/sitemirror, readOnly: true}
