@@ -10,6 +10,9 @@
 group filter that differs between sites. A source also keeps describing a group that has checkpoints in a topic that it has since deleted or excluded, so that such a group is
 `active at source` while it runs. It reveals nothing to a site that `flows` excludes.
 
-**Tests.** `FailoverEvidenceTest.groupThatItsSourceNoLongerExportsIsNotReady` and `groupOfAnExcludedTopicIsActiveAtItsSource`.
+An independent test of this fix found a remaining case: the last mirrored commit was the target's own, so no source was named. A target now also reports `partly mirrored`
+if its configuration mirrors none of the group's topics to it.
+
+**Tests.** `groupWhoseLastMirroredCommitIsTheTargetsOwnIsNotReady`, `FailoverEvidenceTest.groupThatItsSourceNoLongerExportsIsNotReady` and `groupOfAnExcludedTopicIsActiveAtItsSource`.
 
 **Cost.** None.

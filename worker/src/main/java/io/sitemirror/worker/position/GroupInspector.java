@@ -139,6 +139,11 @@ final class GroupInspector {
             }
         }
         sources.removeAll(Set.of("", scope.site()));
+        // No other site describes a group of which it exports nothing to this one.
+        if (!scope.exportsGroup(group, scope.site())
+                && group.positions.keySet().stream().anyMatch(scope::includesPartition)) {
+            summary.setPartlyMirrored(true);
+        }
         return summary.setDeletedRecordCount(countDeletedRecords(raisedPositions))
                 .addAllSources(sources)
                 .addAllConflictSites(conflictSites)

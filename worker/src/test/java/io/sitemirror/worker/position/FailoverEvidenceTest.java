@@ -107,6 +107,20 @@ class FailoverEvidenceTest extends PositionScenario {
     }
 
     @Test
+    void groupWhoseLastMirroredCommitIsTheTargetsOwnIsNotReady() {
+        runReader(east, 200);
+        mesh.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor}, {from: harbor, to: north}]"));
+        removeTopic(north, "east.orders");
+        removeTopic(harbor, "east.orders");
+        removeTopic(east, "orders");
+        mesh.advanceSeconds(3);
+        north.joinGroup(READER, List.of(ORIGIN));
+        north.commitPosition(READER, ORIGIN, 900);
+
+        assertThat(runFailover(east, null).state()).isEqualTo(State.PARTLY_MIRRORED);
+    }
+
+    @Test
     void groupOfAnExcludedTopicIsActiveAtItsSource() {
         north.joinGroup(READER, List.of(ORIGIN));
         north.commitPosition(READER, ORIGIN, 200);
