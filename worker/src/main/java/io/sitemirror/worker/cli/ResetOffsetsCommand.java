@@ -7,6 +7,7 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.TimestampSearch;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,18 @@ final class ResetOffsetsCommand implements Callable<Integer> {
             description = "Use the end of a copy that is not known to be complete until TIME.")
     private boolean allowIncomplete;
 
+    @Option(
+            names = "--allow-active",
+            description = "Commit without asking the workers whether the group has stopped at all sites.")
+    private boolean allowActive;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            defaultValue = "30",
+            description = "How long to wait for the group to stop. Default: ${DEFAULT-VALUE}.")
+    private int timeoutSeconds;
+
     @Mixin
     private Output output;
 
@@ -73,8 +86,9 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         }
         LocalSite site = options.loadSite();
         KafkaClients clients = site.createKafkaClients();
+        // An open transaction must not end the search, since its earlier records would then be delivered.
         try (KafkaConsumer<byte[], byte[]> consumer =
-                        clients.createConsumer("reset-offsets", IsolationLevel.READ_COMMITTED, Map.of());
+                        clients.createConsumer("reset-offsets", IsolationLevel.READ_UNCOMMITTED, Map.of());
                 Admin admin = clients.createAdmin("reset-offsets")) {
             List<TopicPartition> partitions = topics.stream()
                     .map(String::strip)
@@ -83,6 +97,9 @@ final class ResetOffsetsCommand implements Callable<Integer> {
                     .toList();
             Map<TopicPartition, Long> offsets = findOffsets(site, consumer, partitions);
             if (execute) {
+                if (!allowActive && site.config().groups().isIncluded(group)) {
+                    waitUntilGroupStops(site);
+                }
                 admin.alterConsumerGroupOffsets(
                                 group,
                                 offsets.entrySet().stream()
@@ -141,6 +158,18 @@ final class ResetOffsetsCommand implements Callable<Integer> {
                     e);
         }
         return TimestampSearch.findOffsets(consumer, partitions, timestampMs);
+    }
+
+    /** Brokers refuse only a group with local members. Any other running consumer would override the reset. */
+    private void waitUntilGroupStops(LocalSite site) throws IOException, InterruptedException {
+        try (WorkerClient workers = new WorkerClient(site)) {
+            workers.createPositionsClient().waitUntilGroupStops(group, Duration.ofSeconds(timeoutSeconds));
+        } catch (IOException e) {
+            throw new IOException(
+                    "Nothing was changed, because group " + group + " is not known to have stopped. " + e.getMessage()
+                            + " Stop its consumers at all sites. If you know that they have stopped, add --allow-active.",
+                    e);
+        }
     }
 
     private static Stream<TopicPartition> listPartitions(KafkaConsumer<?, ?> consumer, String topic) {

@@ -37,6 +37,7 @@ public final class TimestampSearch {
                     }
                 });
         consumer.assign(positions.keySet());
+        consumer.resume(positions.keySet());
         positions.forEach(consumer::seek);
         long progressNanos = System.nanoTime();
         while (!positions.isEmpty()) {

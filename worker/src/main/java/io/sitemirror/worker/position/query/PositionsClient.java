@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The blocking client behind the {@code positions} and {@code failover} commands. It talks to one site's workers. */
@@ -88,6 +90,27 @@ public final class PositionsClient {
             onProgress.accept(report);
             // Reports are computed on the thread that translates positions.
             Thread.sleep(MIN_POLL_INTERVAL_MS + report.groups().size() / 20);
+        }
+    }
+
+    /** Throws {@link IOException} unless all sites report within {@code timeout} that {@code group} is not active. */
+    public void waitUntilGroupStops(String group, Duration timeout) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            FailoverReport report = planFailover(new NamePattern(Pattern.quote(group)), null);
+            List<String> reasons = Stream.concat(
+                            report.groups().stream()
+                                    .flatMap(entry -> entry.activeSites().stream())
+                                    .map(name -> "It has members or recent commits at " + name + "."),
+                            report.unreachableSites().stream().map(name -> "Site " + name + " does not answer."))
+                    .toList();
+            if (reasons.isEmpty()) {
+                return;
+            }
+            if (getElapsedMs(startNanos) >= timeout.toMillis()) {
+                throw new IOException(String.join(" ", reasons));
+            }
+            Thread.sleep(MIN_POLL_INTERVAL_MS);
         }
     }
 

@@ -1,0 +1,59 @@
+package io.sitemirror.testbed.failover;
+
+import static io.sitemirror.testbed.failover.ConsumerGroup.expectValues;
+import static io.sitemirror.testbed.failover.JavaPrograms.runCommand;
+import static io.sitemirror.testbed.launcher.Testbed.EAST;
+import static io.sitemirror.testbed.launcher.Testbed.NORTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.testbed.testing.UsesTestbed;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.producer.Producer;
+import org.junit.jupiter.api.Test;
+
+@UsesTestbed
+class ResetOffsetsIT extends NorthTopicFixture {
+    @Test
+    void passesTheEarlierRecordsOfAnOpenTransaction() throws Exception {
+        try (Producer<String, String> producer = topic.createProducer(Map.of("transactional.id", topic.name))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(topic.createRecord("earlier")).get();
+            Instant time = Instant.ofEpochMilli(System.currentTimeMillis() + 1);
+            resetOffsets(NORTH, time, 0);
+            producer.send(topic.createRecord("later")).get();
+            producer.commitTransaction();
+        }
+
+        group.consumeAt(NORTH, LAST_VALUE + 2, LAST_VALUE + 3);
+    }
+
+    @Test
+    void refusesAGroupThatRunsAtAnotherSiteUntilItHasStopped() throws Exception {
+        try (Consumer<String, String> consumer = group.joinAt(NORTH)) {
+            expectValues(consumer, 0, 50);
+            consumer.commitSync();
+            group.awaitPosition(EAST, 50, LAST_VALUE);
+            long translatedOffset = group.fetchCommit(EAST).offset();
+
+            resetOffsets(EAST, Instant.EPOCH, 1, "--timeout", "0");
+
+            assertThat(group.fetchCommit(EAST).offset()).isEqualTo(translatedOffset);
+        }
+
+        resetOffsets(EAST, Instant.EPOCH, 0);
+        group.awaitPosition(NORTH, 0, LAST_VALUE);
+    }
+
+    private void resetOffsets(String site, Instant time, int expectedExitCode, String... options) throws Exception {
+        List<String> arguments =
+                new ArrayList<>(List.of("reset-offsets", "--execute", "--site", site, "--group", group.id()));
+        arguments.addAll(List.of("--topic", topic.getPartition(site).topic(), "--to-datetime", time.toString()));
+        arguments.addAll(List.of(options));
+        runCommand(testbed, expectedExitCode, arguments.toArray(String[]::new));
+    }
+}
