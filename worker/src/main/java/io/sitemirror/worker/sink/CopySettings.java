@@ -1,16 +1,24 @@
 package io.sitemirror.worker.sink;
 
 import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.RemoteTopic;
 
 /**
  * What the catalog and the configuration say about one copy.
  *
  * @param retentionMs the origin topic's retention time, or {@link Long#MAX_VALUE} if it is unlimited
+ * @param tombstoneRetentionMs its {@code delete.retention.ms}, or {@link Long#MAX_VALUE} if it is not compacted
  */
-record CopySettings(RemoteTopic topic, boolean paused, StartPosition start, long retentionMs) {
+record CopySettings(
+        RemoteTopic topic, boolean paused, StartPosition start, long retentionMs, long tombstoneRetentionMs) {
     static CopySettings create(RemoteTopic topic, boolean paused, StartPosition start) {
-        return new CopySettings(topic, paused, start, topic.origin().getRetentionMs());
+        return new CopySettings(
+                topic,
+                paused,
+                start,
+                topic.origin().getRetentionMs(),
+                CopyRetention.getTombstoneRetentionMs(topic.origin()));
     }
 
     /** Returns whether records of {@code partition} should be requested from the origin. */

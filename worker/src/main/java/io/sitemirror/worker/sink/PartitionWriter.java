@@ -110,6 +110,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         queue = new RecordQueue(
                 new OriginPartition(topic.origin().site(), topic.origin().name(), index),
                 problems,
+                new MissedTombstoneDetector(context.scheduler(), problems, this::getSettings),
                 progressNanos,
                 this::continueIfIdle);
     }

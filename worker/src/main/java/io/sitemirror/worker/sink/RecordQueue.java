@@ -40,6 +40,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     private final ArrayDeque<Entry> entries = new ArrayDeque<>(2);
     private final OriginPartition origin;
     private final PartitionProblems problems;
+    private final MissedTombstoneDetector tombstones;
     private final Runnable onEntry;
     private final long takeoverNanos;
     private final CaughtUpClock clock;
@@ -62,7 +63,13 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     private int headRecordIndex;
     private long size;
 
-    RecordQueue(OriginPartition origin, PartitionProblems problems, long nowNanos, Runnable onEntry) {
+    RecordQueue(
+            OriginPartition origin,
+            PartitionProblems problems,
+            MissedTombstoneDetector tombstones,
+            long nowNanos,
+            Runnable onEntry) {
+        this.tombstones = tombstones;
         this.origin = origin;
         this.problems = problems;
         this.onEntry = onEntry;
@@ -101,6 +108,9 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     @Override
     public void onBlock(RecordBlock block) {
+        if (receivedPosition != null) {
+            tombstones.checkBlock(block, receivedPosition.offset(), this);
+        }
         receivedPosition = block.nextPosition();
         size += block.size();
         originEnd.setKnownOffset(block.endOffset());
@@ -326,6 +336,11 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         return position == null
                 ? 0
                 : Math.max(0, originEnd.estimateOffset(clock.getReceivedAllNanos(), nowNanos) - position.offset());
+    }
+
+    boolean hasReceivedAllWithin(long maxAgeNanos, long nowNanos) {
+        long receivedAllNanos = clock.getReceivedAllNanos();
+        return receivedAllNanos > takeoverNanos && nowNanos - receivedAllNanos <= maxAgeNanos;
     }
 
     /** Returns the latest time at which the origin's end was known, or {@link Long#MIN_VALUE}. */

@@ -159,7 +159,10 @@ final class SinkTask {
     /** A leader of an earlier release stores no history, so the partitions that this worker saw being added count too. */
     private RemoteTopic addObservedHistory(RemoteTopic topic) {
         int initialCount = initialPartitionCounts.merge(topic.topicId(), topic.getInitialPartitionCount(), Math::min);
-        return topic.withHistory(new CopyHistory(topic.history().newTopic(), topic.partitionCount() - initialCount));
+        return topic.withHistory(new CopyHistory(
+                topic.history().newTopic(),
+                topic.partitionCount() - initialCount,
+                topic.history().createdMs()));
     }
 
     private FlowCounters getCounters(String origin) {

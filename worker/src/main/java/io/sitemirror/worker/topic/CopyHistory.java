@@ -5,7 +5,12 @@ package io.sitemirror.worker.topic;
  *
  * @param newTopic whether the topic appeared after this site had begun to copy its origin site
  * @param addedPartitionCount the number of last partitions whose origin logs are younger than the copy
+ * @param createdMs the wall-clock time at which workers created the copy, or 0 if it is unknown
  */
-public record CopyHistory(boolean newTopic, int addedPartitionCount) {
+public record CopyHistory(boolean newTopic, int addedPartitionCount, long createdMs) {
     public static final CopyHistory INITIAL = new CopyHistory(false, 0);
+
+    public CopyHistory(boolean newTopic, int addedPartitionCount) {
+        this(newTopic, addedPartitionCount, 0);
+    }
 }

@@ -163,6 +163,11 @@ public final class CopyRetention {
         return configs;
     }
 
+    /** Returns {@link Long#MAX_VALUE} unless {@code origin} is compacted. */
+    public static long getTombstoneRetentionMs(OriginTopic origin) {
+        return origin.isCompacted() ? parseLimit(origin.configs(), DELETE_RETENTION_MS_CONFIG) : UNLIMITED;
+    }
+
     static boolean isTiered(Map<String, String> configs) {
         return Boolean.parseBoolean(configs.get(REMOTE_LOG_STORAGE_ENABLE_CONFIG));
     }

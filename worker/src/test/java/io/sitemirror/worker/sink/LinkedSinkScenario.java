@@ -4,6 +4,7 @@ import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.source.DataLaneFixture;
 import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -30,11 +31,15 @@ abstract class LinkedSinkScenario {
     }
 
     void createTopic(String cleanupPolicy) {
+        createTopic(Map.of("cleanup.policy", cleanupPolicy));
+    }
+
+    void createTopic(Map<String, String> configs) {
         lane.createExportedTopic("orders", 1);
         origin = lane.getLog("orders", 0);
-        OriginTopic topic =
-                new OriginTopic("north", "orders", origin.getTopicId(), 1, Map.of("cleanup.policy", cleanupPolicy));
-        RemoteTopic remoteTopic = new RemoteTopic(topic, SinkFixture.COPY, copy.getTopicId(), 1, 1_000, true);
+        OriginTopic topic = new OriginTopic("north", "orders", origin.getTopicId(), 1, configs);
+        RemoteTopic remoteTopic = new RemoteTopic(topic, SinkFixture.COPY, copy.getTopicId(), 1, 1_000, true)
+                .withHistory(new CopyHistory(false, 0, target.simulation.getCurrentTimeMillis()));
         lane.catalog.set(new TopicCatalog(true, Map.of("orders", topic), Map.of(), Map.of()));
         target.catalog.set(new TopicCatalog(true, Map.of(), Map.of(SinkFixture.COPY, remoteTopic), Map.of()));
         target.syncs.restoresTrailingProgress = true;

@@ -26,7 +26,7 @@ class OpenRecordBugsTest extends LinkedSinkScenario {
     }
 
     @Test
-    void reportsATombstoneThatExpiredBeforeItWasCopied() {
+    void copyDeletesAKeyWhoseTombstoneExpiredBeforeItWasCopied() {
         copyFirstRecord("compact");
         appendRecord(1, null);
         appendRecord(2, VALUE);
@@ -36,8 +36,10 @@ class OpenRecordBugsTest extends LinkedSinkScenario {
 
         expectFailure(
                 "missed-tombstones",
-                "incidents",
-                () -> assertThat(target.problems.getProblems()).as("incidents").isNotEmpty());
+                "tombstone in the copy",
+                () -> assertThat(copy.getRecordHistory())
+                        .as("tombstone in the copy")
+                        .anyMatch(record -> record.value() == null));
     }
 
     @Test

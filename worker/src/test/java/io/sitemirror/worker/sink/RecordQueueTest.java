@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.TestRecords;
@@ -24,9 +25,16 @@ class RecordQueueTest {
     private static final Uuid TOPIC_ID = new Uuid(1, 1);
 
     private final SinkFixture fixture = new SinkFixture(new Random(1), 1, 1);
+    private final PartitionProblems problems =
+            new PartitionProblems(fixture.simulation, fixture.problems, new TopicPartition(SinkFixture.COPY, 0));
     private final RecordQueue queue = new RecordQueue(
             new OriginPartition("north", "orders", 0),
-            new PartitionProblems(fixture.simulation, fixture.problems, new TopicPartition(SinkFixture.COPY, 0)),
+            problems,
+            new MissedTombstoneDetector(
+                    fixture.simulation,
+                    problems,
+                    () -> CopySettings.create(
+                            fixture.catalog.get().remoteTopics().get(SinkFixture.COPY), false, StartPosition.EARLIEST)),
             0,
             () -> {});
     private final List<String> events = new ArrayList<>();

@@ -24,6 +24,7 @@ public final class PartitionProblems {
     static final String OFFSETS_DELETED = "offsets_deleted";
     public static final String ORIGIN_DIVERGED = "origin_diverged";
     public static final String ORIGIN_UNVERIFIED = "origin_unverified";
+    public static final String POSSIBLE_MISSED_TOMBSTONES = "possible_missed_tombstones";
     public static final String ORIGIN_RECREATED = "origin_recreated";
     public static final String COPY_TRUNCATED = "copy_truncated";
     public static final String DUPLICATE_RECORDS = "duplicate_records";
@@ -130,6 +131,14 @@ public final class PartitionProblems {
                 "Retention or compaction has removed the records that could show whether origin offsets %d to %d were copied."
                         .formatted(firstOffset, endOffset - 1),
                 "If the origin was restored from a snapshot, save the records that only the copy holds, and then delete it so that it is rebuilt. Otherwise no record is missing.");
+    }
+
+    public void reportPossibleMissedTombstones(long firstOffset, long tombstoneRetentionMs) {
+        reportIncident(
+                POSSIBLE_MISSED_TOMBSTONES,
+                "Copying may have reached origin offset %d more than delete.retention.ms of %d after it was written, and the origin has no record there. If compaction removed a tombstone at that or a later offset, the copy keeps its key."
+                        .formatted(firstOffset, tombstoneRetentionMs),
+                "Save the records that only the copy holds, and then delete it so that it is rebuilt. Raise delete.retention.ms above the longest outage plus its recovery time.");
     }
 
     public void reportOriginRecreated(OriginPosition previous, OriginPosition start) {

@@ -54,7 +54,8 @@ final class CatalogCodec {
                     .setMaxMessageBytes(topic.maxMessageBytes())
                     .setExported(topic.exported())
                     .setNewTopic(topic.history().newTopic())
-                    .setAddedPartitionCount(topic.history().addedPartitionCount());
+                    .setAddedPartitionCount(topic.history().addedPartitionCount())
+                    .setCreatedMs(topic.history().createdMs());
         } else if (entry instanceof Adoption adoption) {
             message.setAdoption(encodeAdoption(adoption));
         } else if (entry instanceof ImportedAcl acl) {
@@ -109,8 +110,9 @@ final class CatalogCodec {
                         copy.getPartitionCount(),
                         copy.getMaxMessageBytes(),
                         copy.getExported());
-                yield new Copy(
-                        entry.topic().withHistory(new CopyHistory(copy.getNewTopic(), copy.getAddedPartitionCount())));
+                yield new Copy(entry.topic()
+                        .withHistory(new CopyHistory(
+                                copy.getNewTopic(), copy.getAddedPartitionCount(), copy.getCreatedMs())));
             }
             case ADOPTION -> decodeAdoption(message.getAdoption());
             case IMPORTED_ACL ->

@@ -55,13 +55,19 @@ final class CopyHistoryTracker {
         }
         RemoteTopic previous = stored.topic();
         if (previous.topicId().equals(Uuid.ZERO_UUID)) {
-            return previous.history();
+            return new CopyHistory(
+                    previous.history().newTopic(),
+                    previous.history().addedPartitionCount(),
+                    topic.history().createdMs());
         }
         if (!previous.topicId().equals(topic.topicId())) {
-            return CopyHistory.INITIAL;
+            return new CopyHistory(false, 0, topic.history().createdMs());
         }
         int initialCount =
                 previous.origin().topicId().equals(origin.topicId()) ? previous.getInitialPartitionCount() : 0;
-        return new CopyHistory(previous.history().newTopic(), Math.max(0, topic.partitionCount() - initialCount));
+        return new CopyHistory(
+                previous.history().newTopic(),
+                Math.max(0, topic.partitionCount() - initialCount),
+                previous.history().createdMs());
     }
 }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicNames;
@@ -241,7 +242,10 @@ final class CopyReconciler {
             OriginTopic origin = Objects.requireNonNull(origins.get(name));
             LOG.info("Created topic {} with {} partitions", name, origin.partitionCount());
             entries.add(new Local(name, copy.topicId(), origin.partitionCount(), Map.of()));
-            entries.add(Copy.create(origin, copy.topicId(), origin.partitionCount(), copy.maxMessageBytes(), true));
+            entries.add(
+                    new Copy(Copy.create(origin, copy.topicId(), origin.partitionCount(), copy.maxMessageBytes(), true)
+                            .topic()
+                            .withHistory(new CopyHistory(false, 0, System.currentTimeMillis()))));
         });
         storeEntries(entries);
     }
