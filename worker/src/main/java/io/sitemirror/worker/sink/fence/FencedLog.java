@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.produce.AppendListener;
 import io.sitemirror.worker.kafka.produce.KnownLogEnd;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
@@ -52,7 +54,10 @@ public final class FencedLog implements AppendListener {
     /** Markers are repeated only to make a fence last this long, because each one delays its segment's deletion. */
     private static final Duration MIN_FENCE_DURATION = Duration.ofMinutes(15);
 
-    /** An idle log is read at this interval, which finds foreign records and truncations. */
+    /** The end of an idle log is looked up at this interval, which finds foreign records and truncations. */
+    private static final Duration IDLE_LOOKUP_INTERVAL = Duration.ofSeconds(10);
+
+    /** An idle log is also read at this interval, in case other entries have replaced a truncated end. */
     private static final Duration IDLE_SCAN_INTERVAL = Duration.ofMinutes(10);
     /** A backfill gets a marker after this time, so that retention spares it until the groups' positions are scanned. */
     private static final Duration MAX_NEWEST_ENTRY_AGE = Duration.ofDays(1);
@@ -108,6 +113,8 @@ public final class FencedLog implements AppendListener {
 
     private List<Cancellable> renewals = List.of();
     private Cancellable scan = () -> {};
+    private Cancellable endLookup = () -> {};
+    private long lookupIntervalIndex;
     /** The batch that is in flight or may have been appended. */
     private @Nullable ProduceBatch pendingBatch;
 
@@ -203,6 +210,7 @@ public final class FencedLog implements AppendListener {
     /** Does the periodic work, after which the caller checks {@link #needsVerification}. */
     public void runMaintenance(long nowNanos) {
         verificationRequired |= nowNanos - operationStartNanos > IDLE_SCAN_INTERVAL.toNanos();
+        lookUpEndIfDue(nowNanos);
         if (startingOwnEpoch && scope.session().isPrimaryStalled()) {
             startingOwnEpoch = false;
             scan.cancel();
@@ -223,6 +231,7 @@ public final class FencedLog implements AppendListener {
     public void close() {
         closed = true;
         scan.cancel();
+        endLookup.cancel();
         renewals.forEach(Cancellable::cancel);
     }
 
@@ -274,6 +283,29 @@ public final class FencedLog implements AppendListener {
             outcomeUnknown = true;
             verificationRequired = true;
             listener.onFailure(error);
+        }
+    }
+
+    /** All partitions start their intervals together, so that their lookups share one request per broker. */
+    private void lookUpEndIfDue(long nowNanos) {
+        long intervalIndex = nowNanos / IDLE_LOOKUP_INTERVAL.toNanos();
+        if (intervalIndex == lookupIntervalIndex) {
+            return;
+        }
+        lookupIntervalIndex = intervalIndex;
+        endLookup.cancel();
+        long lastOperationNanos = operationStartNanos;
+        if (pendingBatch == null && nowNanos - lastOperationNanos > IDLE_LOOKUP_INTERVAL.toNanos()) {
+            // The result only starts a scan, so it needs neither the topic ID nor an error report.
+            endLookup = scope.context()
+                    .reader
+                    .listOffset(
+                            scope.appender().getPartition().topicPartition(),
+                            LogReader.LATEST_TIMESTAMP,
+                            IsolationLevel.READ_UNCOMMITTED,
+                            endOffset -> verificationRequired |=
+                                    operationStartNanos == lastOperationNanos && endOffset != end.offset(),
+                            error -> {});
         }
     }
 
