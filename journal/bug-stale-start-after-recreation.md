@@ -6,8 +6,8 @@
 
 **Cause.** ListOffsets identifies a topic by name, and the former leader answered with the deleted topic's log start.
 
-**Fix.** `listOffsetByTopicId` has the broker confirm the topic ID with an empty fetch, before and after the lookup. Stream starts and out-of-range cursors use it. A metadata request would not do: a broker updates its metadata before its logs.
+**Fix.** `listOffsetByTopicId` has the broker confirm the topic ID with an empty fetch, before and after the lookup. Stream starts, out-of-range cursors, backlog reports and a takeover's end offset use it, and its producer states are confirmed in the same way. A metadata request would not do: a broker updates its metadata before its logs.
 
-**Test.** `BrokerLogReaderIT.returnsNoOffsetOfAnotherTopicWithTheSameName`
+**Test.** `BrokerLogReaderIT.returnsNoOffsetOfAnotherTopicWithTheSameName`; `StaleLeaderLookupTest`, in which a takeover by name copied nothing
 
-**Cost and limits.** Two more local requests per batch of lookups. A takeover's lookups, backlog reports and translations still query by name.
+**Cost and limits.** Two more local requests per batch of lookups. The offset syncs' lookups still query by name.

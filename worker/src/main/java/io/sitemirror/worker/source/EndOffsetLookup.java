@@ -51,8 +51,8 @@ final class EndOffsetLookup {
 
     private void listOffset(LogReader reader, TopicIdPartition partition, int index) {
         pendingCount++;
-        operations.add(reader.listOffset(
-                partition.topicPartition(),
+        operations.add(reader.listOffsetByTopicId(
+                partition,
                 LogReader.LATEST_TIMESTAMP,
                 IsolationLevel.READ_COMMITTED,
                 offset -> {

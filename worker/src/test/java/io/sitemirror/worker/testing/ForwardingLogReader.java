@@ -54,6 +54,12 @@ public abstract class ForwardingLogReader implements LogReader {
     }
 
     @Override
+    public Cancellable findProducerStatesByTopicId(
+            TopicIdPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError) {
+        return delegate.findProducerStatesByTopicId(partition, onResult, onError);
+    }
+
+    @Override
     public Cancellable findEpochEnd(
             TopicPartition partition,
             int leaderEpoch,

@@ -76,6 +76,16 @@ final class SimulatedLogReader implements LogReader {
     }
 
     @Override
+    public Cancellable findProducerStatesByTopicId(
+            TopicIdPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError) {
+        Function<SimulatedLog, Map<Long, ProducerState>> handler = log -> {
+            checkTopicId(log, partition.topic(), partition.topicId());
+            return log.getProducerStates();
+        };
+        return new Read<>(partition.topicPartition(), handler, onResult, onError).send();
+    }
+
+    @Override
     public Cancellable findEpochEnd(
             TopicPartition partition,
             int leaderEpoch,

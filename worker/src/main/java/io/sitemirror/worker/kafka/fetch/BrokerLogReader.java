@@ -75,6 +75,12 @@ public final class BrokerLogReader implements LogReader {
     }
 
     @Override
+    public Cancellable findProducerStatesByTopicId(
+            TopicIdPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError) {
+        return producerLookup.submitQuery(partition, 0, onResult, onError);
+    }
+
+    @Override
     public Cancellable findEpochEnd(
             TopicPartition partition,
             int leaderEpoch,

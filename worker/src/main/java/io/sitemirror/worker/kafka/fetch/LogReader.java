@@ -58,6 +58,10 @@ public interface LogReader {
     Cancellable findProducerStates(
             TopicPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError);
 
+    /** Like {@link #findProducerStates}, but never returns the states of another topic with the same name. */
+    Cancellable findProducerStatesByTopicId(
+            TopicIdPartition partition, Consumer<Map<Long, ProducerState>> onResult, Consumer<KafkaException> onError);
+
     /**
      * Looks up where {@code leaderEpoch} ends (OffsetsForLeaderEpoch).
      *

@@ -27,8 +27,8 @@ public record FenceScope(ProducerSession session, PartitionAppender appender, Co
     Cancellable findHighWatermark(Consumer<Long> onResult) {
         return context()
                 .reader
-                .listOffset(
-                        appender.getPartition().topicPartition(),
+                .listOffsetByTopicId(
+                        appender.getPartition(),
                         LogReader.LATEST_TIMESTAMP,
                         IsolationLevel.READ_UNCOMMITTED,
                         onResult,
@@ -36,6 +36,6 @@ public record FenceScope(ProducerSession session, PartitionAppender appender, Co
     }
 
     Cancellable findProducerStates(Consumer<Map<Long, ProducerState>> onResult) {
-        return context().reader.findProducerStates(appender.getPartition().topicPartition(), onResult, onError);
+        return context().reader.findProducerStatesByTopicId(appender.getPartition(), onResult, onError);
     }
 }
