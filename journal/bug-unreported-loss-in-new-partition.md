@@ -6,8 +6,8 @@
 
 **Cause.** A first subscription accepted any log start.
 
-**Fix.** The sink reports `offsets_deleted` if an added partition, a recreated origin or a new topic starts above 0. A topic is new if the target already had a copy from its site, and no configuration of the leader's last hour excluded it. Reporting every first start would raise an incident per partition at installation.
+**Fix.** The sink reports `offsets_deleted` if an added partition, a recreated origin or a new topic starts above 0. A topic is new if the target had already applied a topic list of its site, even an empty one, and no configuration of the leader's last hour excluded it. Reporting every first start would raise an incident per partition at installation.
 
-**Test.** `NewPartitionTest`, `CopyHistoryTrackerTest`
+**Test.** `NewPartitionTest`, `CopyHistoryTrackerTest`, `TopicReconciliationIT.marksTheFirstTopicOfASiteWithAnEmptyListAsNew`
 
-**Cost and limits.** An old topic that becomes mirrored through an ACL, the origin's file alone or a restart of all workers is reported too. A site's very first topic is not. The origin could export which topics it saw being created.
+**Cost and limits.** An old topic that becomes mirrored through an ACL, the origin's file alone or a restart of all workers is reported too. A topic in a site's first list is not: it was never being mirrored. The origin could export which topics it saw being created.

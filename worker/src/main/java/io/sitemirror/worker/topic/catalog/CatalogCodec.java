@@ -68,6 +68,8 @@ final class CatalogCodec {
             message.getCompactionSuspensionBuilder().setName(suspension.name()).setNonce(suspension.nonce());
         } else if (entry instanceof CatalogEntry.RetentionMargin margin) {
             message.setRetentionMargin(margin.name());
+        } else if (entry instanceof CatalogEntry.ListedSite listed) {
+            message.setListedSite(listed.alias());
         } else if (entry instanceof KeptLimits kept) {
             message.getKeptLimitsBuilder()
                     .setName(kept.name())
@@ -133,6 +135,7 @@ final class CatalogCodec {
                         TopicIds.fromProto(message.getKeptLimits().getTopicId()),
                         Map.copyOf(message.getKeptLimits().getLimitsMap()));
             case RETENTION_MARGIN -> new CatalogEntry.RetentionMargin(message.getRetentionMargin());
+            case LISTED_SITE -> new CatalogEntry.ListedSite(message.getListedSite());
             case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
         };
     }

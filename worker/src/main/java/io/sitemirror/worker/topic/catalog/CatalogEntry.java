@@ -158,4 +158,12 @@ public sealed interface CatalogEntry {
             return VERSION_3_KEY_PREFIX + "retention-margin/" + name;
         }
     }
+
+    /** Follows the copies of the first topic list from another site. That list may be empty. */
+    record ListedSite(String alias) implements CatalogEntry {
+        @Override
+        public String getKey() {
+            return VERSION_3_KEY_PREFIX + "listed/" + alias;
+        }
+    }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 
 /** Derives the {@link CopyHistory} of each copy from its stored entry. */
@@ -34,8 +35,10 @@ final class CopyHistoryTracker {
     }
 
     List<CatalogEntry> addHistories(CatalogState state, List<CatalogEntry> entries) {
-        Set<String> copiedSites = state.getEntries(Copy.class).stream()
-                .map(copy -> copy.topic().origin().site())
+        Set<String> copiedSites = Stream.concat(
+                        state.getEntries(Copy.class).stream()
+                                .map(copy -> copy.topic().origin().site()),
+                        state.getEntries(CatalogEntry.ListedSite.class).stream().map(CatalogEntry.ListedSite::alias))
                 .collect(Collectors.toSet());
         return entries.stream()
                 .map(entry -> entry instanceof Copy copy

@@ -94,6 +94,7 @@ final class CopyReconciler {
             }
         });
         entries.addAll(updateCopies(state, existingCopies, exports));
+        exports.keySet().forEach(site -> entries.add(new CatalogEntry.ListedSite(site)));
         histories.recordConfig(context.config().get(), context.nanoClock().getAsLong());
         storeEntries(entries);
         createInBatches(missingCopies);

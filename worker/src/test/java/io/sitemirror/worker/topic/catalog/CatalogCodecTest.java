@@ -33,6 +33,7 @@ class CatalogCodecTest {
                 new CatalogEntry.RequiredBatchSize("north.orders", 5),
                 new CatalogEntry.CompactionSuspension("north.orders", 7),
                 new CatalogEntry.RetentionMargin("north.orders"),
+                new CatalogEntry.ListedSite("north"),
                 new CatalogEntry.KeptLimits("north.orders", new Uuid(1, 2), Map.of("retention.ms", Long.MAX_VALUE)),
                 new CatalogEntry.Adoption(
                         "north.orders",
@@ -53,10 +54,11 @@ class CatalogCodecTest {
 
     /** Workers that know only format version 1 read every key with its prefix, and no other. */
     private static void assertKeyPrefix(CatalogEntry entry) {
+        boolean needsVersion3 =
+                entry instanceof CatalogEntry.RetentionMargin || entry instanceof CatalogEntry.ListedSite;
         boolean needsVersion2 = entry instanceof CatalogEntry.RequiredBatchSize
                 || entry instanceof CatalogEntry.CompactionSuspension
                 || entry instanceof CatalogEntry.KeptLimits;
-        assertThat(entry.getKey())
-                .startsWith(entry instanceof CatalogEntry.RetentionMargin ? "v3/" : needsVersion2 ? "v2/" : "v1/");
+        assertThat(entry.getKey()).startsWith(needsVersion3 ? "v3/" : needsVersion2 ? "v2/" : "v1/");
     }
 }

@@ -338,6 +338,25 @@ class TopicReconciliationIT {
     }
 
     @Test
+    void marksTheFirstTopicOfASiteWithAnEmptyListAsNew() {
+        harbor.exports.put("east", SiteExports.EMPTY);
+        exportTopic("before-east", 1, Map.of());
+        waitForCopy("north.before-east", 1);
+        harbor.replaceLeader();
+        long startMs = System.currentTimeMillis();
+
+        OriginTopic origin = new OriginTopic("east", "first", getOriginId("first"), 1, Map.of());
+        harbor.exports.put("east", new SiteExports(Map.of("first", origin), Set.of(), false));
+        waitForCopy("east.first", 1);
+        harbor.exports.put("east", SiteExports.EMPTY);
+        harbor.runCyclesUntil(() -> assertThat(getCopy("east.first").exported()).isFalse());
+        harbor.exports.remove("east");
+
+        assertThat(getCopy("east.first").history().newTopic()).isTrue();
+        assertThat(getCopy("east.first").history().createdMs()).isGreaterThanOrEqualTo(startMs);
+    }
+
+    @Test
     void reportsAnExistingUnboundedCopyAndDoesNotCreateOne() {
         exportTopic("unbounded", 1, Map.of("retention.ms", "-1"));
         waitForCopy("north.unbounded", 1);
