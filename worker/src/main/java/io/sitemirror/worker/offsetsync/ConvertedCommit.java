@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A committed offset in origin coordinates.
  *
  * @param exact false if the consumer may be further than {@code position}, so that a move can repeat records
- * @param gaps the gaps of this site's copy that the consumer has passed, oldest first; null at the partition's origin
+ * @param gaps the gaps that the consumer has passed, oldest first; null for a commit at the origin that inherited none
  */
 public record ConvertedCommit(
         OriginPosition position, boolean exact, @Nullable List<OriginGap> gaps) {
@@ -36,6 +37,25 @@ public record ConvertedCommit(
     /** Returns this commit with {@code gap} before its other gaps. */
     public ConvertedCommit prependGap(OriginGap gap) {
         return withGaps(Stream.concat(Stream.of(gap), streamGaps()));
+    }
+
+    /** Adds the retention losses among {@code candidates} that end by this position, unless it has them already. */
+    public ConvertedCommit addPassedLosses(List<OriginGap> candidates) {
+        List<OriginGap> result = new ArrayList<>(streamGaps().toList());
+        for (OriginGap loss : candidates) {
+            if (loss.isRetentionLoss()
+                    && loss.end().topicId().equals(position.topicId())
+                    && loss.end().offset() <= position.offset()
+                    && result.stream().noneMatch(gap -> gap.containsLoss(loss))) {
+                // A gap's start marks all before it as read, except the gaps that precede it in the list.
+                int index = 0;
+                while (index < result.size() && !result.get(index).startsAfter(loss)) {
+                    index++;
+                }
+                result.add(index, loss);
+            }
+        }
+        return gaps == null || result.size() == gaps.size() ? this : withGaps(result.stream());
     }
 
     /**

@@ -22,6 +22,17 @@ public record OriginGap(OriginPosition start, OriginPosition end) {
         return start.topicId().equals(end.topicId()) && end.leaderEpoch() >= 0 && end.offset() < start.offset();
     }
 
+    boolean containsLoss(OriginGap loss) {
+        return isRetentionLoss()
+                && end.topicId().equals(loss.end.topicId())
+                && start.offset() <= loss.start.offset()
+                && loss.end.offset() <= end.offset();
+    }
+
+    boolean startsAfter(OriginGap other) {
+        return start.topicId().equals(other.start.topicId()) && start.offset() > other.start.offset();
+    }
+
     /** Returns the point of divergence if the last of a commit's {@code gaps} shows that {@code position} is in a lost tail. */
     public static @Nullable OriginPosition findDivergence(OriginPosition position, @Nullable List<OriginGap> gaps) {
         OriginGap last = gaps == null || gaps.isEmpty() ? null : gaps.get(gaps.size() - 1);

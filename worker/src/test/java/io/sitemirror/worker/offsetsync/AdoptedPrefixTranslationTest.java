@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -63,6 +64,14 @@ class AdoptedPrefixTranslationTest {
         copyTwoRecords();
         assertThat(toLocal(99)).isEqualTo(new LocalPosition(3, Kind.DIVERGED));
         assertThat(toOriginOffset(9)).isZero();
+    }
+
+    @Test
+    void positionInThePrefixRepeatsNoRecord() {
+        KnownBug.expectFailure(
+                "position-among-adopted-records",
+                "translated offset",
+                () -> assertThat(toLocal(99).offset()).as("translated offset").isEqualTo(9));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -31,6 +32,18 @@ class CompactedCopyTranslationTest extends SyncScenario {
 
         assertThat(convertCommit(COPY, 2_500, -1)).isEqualTo(createCommit(2_500, true));
         assertThat(convertCommit(COPY, 500, -1)).isEqualTo(createCommit(20, false));
+    }
+
+    @Test
+    void rewindBeyondTheBudgetRepeatsNoRecord() {
+        copyAndCompact(10_000);
+
+        KnownBug.expectFailure(
+                "rewind-into-compaction-gap",
+                "converted position",
+                () -> assertThat(convertCommit(COPY, 500, -1).position())
+                        .as("converted position")
+                        .isEqualTo(createCommit(500, true).position()));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.sitemirror.worker.offsetsync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -86,5 +88,29 @@ class ForwardedHeaderTest extends SyncScenario {
             assertThat(toLocal(originOffset).offset()).isBetween(copyOffset - (followsMarker ? 2 : 1), copyOffset);
             assertThat(toOrigin(copyOffset, -1).offset()).isBetween(originOffset - 2, originOffset);
         });
+    }
+
+    @Test
+    void skipsNothingIfOnlyMarkersSurroundAForeignRecord() {
+        Map<Long, Long> copyOffsets = new TreeMap<>();
+        for (long originOffset = 112; copyOffsets.size() < FOREIGN_RECORD_COUNT; originOffset += 2) {
+            OriginHeader forwarded = new OriginHeader(origin.getTopicId(), 0, originOffset + 6);
+            Header[] headers = {new RecordHeader(OriginHeader.KEY, forwarded.encode())};
+            copy.appendMarker(SimulatedSyncSite.PRODUCER, false);
+            copy.appendRecords(
+                    new ProducerIdentity("", 77, (short) 0), List.of(new LogRecord(0, 0, null, null, headers)));
+            copy.appendMarker(SimulatedSyncSite.PRODUCER, false);
+            copyOffsets.put(originOffset, copy.getEndOffset());
+            copyRecords(originOffset, originOffset + 1);
+        }
+        site.advanceSeconds(2);
+
+        KnownBug.expectFailure(
+                "forwarded-header-between-markers",
+                "converted offset",
+                () -> copyOffsets.forEach((originOffset, copyOffset) -> assertThat(
+                                toOrigin(copyOffset, -1).offset())
+                        .as("converted offset")
+                        .isLessThanOrEqualTo(originOffset)));
     }
 }

@@ -1,12 +1,17 @@
 package io.sitemirror.worker.offsetsync;
 
+import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The defects of journal/bug-open-translations.md. */
+/** The open bugs of conversion and translation. Each names its file in journal/. */
 class OpenTranslationBugTest extends SyncScenario {
     @Test
     void staleEpochIsExactAtAWorkerThatStartedAfterTheElection() {
@@ -17,9 +22,71 @@ class OpenTranslationBugTest extends SyncScenario {
         long offset = translateCommit(ORIGIN, convertCommitAfter(ORIGIN, 180, 0, createOriginCommit(90)))
                 .offset();
 
+        expectOffset("stale-epoch-after-restart", offset, 180);
+    }
+
+    @Test
+    void commitAfterALossHasItsGapWithoutTheSyncs() {
+        recorder.recordLoss(createPosition(200));
+        copyRecords(200, 210);
+        site.advanceSeconds(1);
+        site.getSyncLog().setHealth(SimulatedLog.Health.LEADERLESS);
+
+        List<OriginGap> gaps =
+                convertCommitAfter(COPY, 16, -1, createOriginCommit(105)).gaps();
+
         KnownBug.expectFailure(
-                "open-translations",
+                "commit-without-syncs",
+                "gaps",
+                () -> assertThat(gaps).as("gaps").isNotEmpty());
+    }
+
+    /** The origin lost the offsets from 104 on before the committing site had copied them. */
+    @Test
+    void positionBeyondTheCopyPassesNoLostTailThatTheCopyHasNotHeardOf() {
+        ConvertedCommit commit = new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 120), true, List.of());
+
+        expectOffset("unseen-lost-tail", translateCommit(COPY, commit).offset(), 5);
+    }
+
+    @Test
+    void groupAtTheOriginPassesNoLostTailThatItNeverRead() {
+        produceRecords(110);
+        origin.truncate(104);
+        produceRecords(10);
+        recorder.recordStart(createPosition(104));
+        for (long offset = 104; offset < 114; offset++) {
+            site.copyRecord(recorder, new OriginHeader(origin.getTopicId(), 1, offset));
+        }
+
+        ConvertedCommit commit = convertCommitAfter(ORIGIN, 112, 1, createOriginCommit(102));
+
+        expectOffset("unseen-lost-tail", translateCommit(COPY, commit).offset(), 5);
+    }
+
+    @Test
+    void commitInATailThatWasWrittenAndReplacedBetweenTwoSamplesPassesNoReplacement() {
+        sink.epochMonitor.start(site.catalog);
+        site.advanceSeconds(6);
+        produceRecords(150);
+        origin.truncate(100);
+        produceRecords(100);
+        sink.requestUpdate();
+        long timestampMs = site.scheduler.getCurrentTimeMillis();
+        for (int count = 0; count < 5; count++) {
+            sink.translator.convertCommit(ORIGIN, 150, 0, timestampMs);
+            site.advanceSeconds(1);
+        }
+
+        ConvertedCommit commit = sink.translator.convertCommit(ORIGIN, 150, 0, timestampMs);
+
+        expectOffset("unseen-lost-tail", translateCommit(ORIGIN, commit).offset(), 100);
+    }
+
+    private static void expectOffset(String slug, long offset, long expectedOffset) {
+        KnownBug.expectFailure(
+                slug,
                 "translated offset",
-                () -> assertThat(offset).as("translated offset").isEqualTo(180));
+                () -> assertThat(offset).as("translated offset").isEqualTo(expectedOffset));
     }
 }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync;
 
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
@@ -9,6 +10,7 @@ import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -118,5 +120,31 @@ class UnavailableSyncsTest extends SyncScenario {
     private void restoreSyncs() {
         site.getSyncLog().setHealth(SimulatedLog.Health.WRITABLE);
         site.advanceSeconds(5);
+    }
+
+    @Test
+    void commitKeepsTheLossOfItsPredecessorWithoutTheSyncs() {
+        recorder.recordLoss(createPosition(200));
+        copyRecords(200, 210);
+        ConvertedCommit previous = convertCommitAfter(COPY, 14, -1);
+        takeOverWithoutSyncs();
+
+        assertThat(convertCommitAfter(COPY, 18, -1, previous).gaps())
+                .extracting(gap -> gap.start().offset(), gap -> gap.end().offset())
+                .containsExactly(tuple(110L, 200L));
+    }
+
+    @Test
+    void lateSyncOfALossInvalidatesEarlierConversions() {
+        Worker observer = site.startWorker();
+        AtomicBoolean invalidated = new AtomicBoolean();
+        observer.translator.findGaps(COPY);
+        site.advanceSeconds(2);
+        observer.translator.setChangeListener((partition, invalid) -> invalidated.compareAndSet(false, invalid));
+
+        recorder.recordLoss(createPosition(200));
+        site.advanceSeconds(1);
+
+        assertThat(invalidated).isTrue();
     }
 }

@@ -8,6 +8,7 @@ import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.util.List;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 /** Checkpoints that change without a commit. */
@@ -54,6 +55,19 @@ class CheckpointUpdateTest extends CommitScenario {
 
         assertThat(findCheckpointOfEast().version().details().gaps())
                 .containsExactly(new OriginGap(position, divergence));
+    }
+
+    @Test
+    void checkpointGetsTheLossThatItsCopysSyncsShowLater() {
+        commitAndWait(east, 300);
+        Uuid topicId = findCheckpointOfEast().position().topicId();
+        OriginGap passed = new OriginGap(new OriginPosition(topicId, 0, 150), new OriginPosition(topicId, -1, 250));
+        OriginGap ahead = new OriginGap(new OriginPosition(topicId, 0, 400), new OriginPosition(topicId, -1, 500));
+        east.copyGaps = List.of(passed, ahead);
+
+        restartWorkers(east);
+
+        assertThat(findCheckpointOfEast().version().details().gaps()).containsExactly(passed);
     }
 
     @Test

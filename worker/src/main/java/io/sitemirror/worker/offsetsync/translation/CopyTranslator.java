@@ -153,13 +153,17 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             log.discardLookups();
             discardDerivedState();
         }
+        boolean lossesChanged = !map.losses().equals(storedMap.losses());
         storedMap = map;
         if (log.getLeaderEpoch() >= 0 && map.progress().localLeaderEpoch() == log.getLeaderEpoch()) {
             headers.retainRanges(map);
         }
         // A new epoch may have come with a truncation, which the metadata update then reports to the listener.
         log.checkLeaderEpoch(map.progress().localLeaderEpoch());
-        if (continues) {
+        if (continues && lossesChanged) {
+            // Commits that were converted from headers lack the loss.
+            onInvalidation();
+        } else if (continues) {
             onLookupComplete();
         } else {
             // While an earlier map is being validated, the repeated queries would get the outdated results again.
@@ -219,7 +223,11 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     @Override
     ConvertedCommit addGroupGaps(ConvertedCommit commit, Supplier<List<ConvertedCommit>> previous) {
         OffsetMap map = search == null ? storedMap : search.map();
-        return addInitialGap(commit, map, previous).markLostTail(map.getGapsBefore(Long.MAX_VALUE));
+        ConvertedCommit result = storeLoaded
+                ? commit
+                : commit.addPassedLosses(
+                        GapInheritance.findLosses(commit.position().topicId(), previous.get()));
+        return addInitialGap(result, map, previous).markLostTail(map.getGapsBefore(Long.MAX_VALUE));
     }
 
     /** A group that had no position before the copy's start has chosen its own start, and has skipped nothing. */

@@ -48,6 +48,12 @@ final class GapInheritance {
         return gaps.isEmpty() ? commit : new ConvertedCommit(commit.position(), commit.exact(), gaps);
     }
 
+    /** Returns the losses that {@code previous} have passed, for a copy whose own losses are not known yet. */
+    static List<OriginGap> findLosses(Uuid topicId, List<ConvertedCommit> previous) {
+        return new GapInheritance(topicId, Long.MAX_VALUE, previous)
+                .findGaps().stream().filter(OriginGap::isRetentionLoss).toList();
+    }
+
     private List<OriginGap> findGaps() {
         for (ConvertedCommit commit : previous) {
             Objects.requireNonNullElse(commit.gaps(), List.<OriginGap>of()).forEach(this::addGap);

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.exchange;
 
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.model.Checkpoint;
@@ -57,7 +58,7 @@ public final class CheckpointUpdater {
         }
         List<OriginGap> gaps = offsets.findGaps(partition);
         if (gaps != null && !gaps.isEmpty()) {
-            positions.forEach(position -> markLostTail(position, gaps));
+            positions.forEach(position -> completeGaps(position, gaps));
         }
         return gaps != null;
     }
@@ -69,13 +70,15 @@ public final class CheckpointUpdater {
                 : null;
     }
 
-    private void markLostTail(PositionState position, List<OriginGap> copyGaps) {
+    private void completeGaps(PositionState position, List<OriginGap> copyGaps) {
         Checkpoint own = findConvertedCheckpoint(position);
         if (own == null) {
             return;
         }
-        CommitDetails details =
-                own.version().details().withConversion(own.toConvertedCommit().markLostTail(copyGaps));
+        // Without its offset, the checkpoint may be of a deleted copy, which had other losses.
+        ConvertedCommit commit =
+                position.hasOwnCommit() ? own.toConvertedCommit().addPassedLosses(copyGaps) : own.toConvertedCommit();
+        CommitDetails details = own.version().details().withConversion(commit.markLostTail(copyGaps));
         if (!details.equals(own.version().details())) {
             state.setLocalCheckpoint(position, own.withVersion(own.version().withDetails(details)));
         }

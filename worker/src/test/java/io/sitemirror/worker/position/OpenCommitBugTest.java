@@ -1,0 +1,61 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.Test;
+
+/** The open bugs of committing translations. Each names its file in journal/. */
+class OpenCommitBugTest extends CommitScenario {
+    @Test
+    void rewindIsTranslatedWhileItsStatePartitionHasNoLeader() {
+        east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).setHealth(SimulatedLog.Health.LEADERLESS);
+        commitAndWait(north, 20);
+        mesh.advanceSeconds(8);
+
+        KnownBug.expectFailure(
+                "rewind-waits-for-state-partition",
+                "position at east",
+                () -> assertThat(east.fetchPosition(GROUP, ORIGIN))
+                        .as("position at east")
+                        .isEqualTo(20));
+    }
+
+    @Test
+    void applicationCanFetchItsOffsetsWhileATranslationLacksItsMarker() {
+        east.dropMarkers((transactionalId, partition) -> partition.topic().equals(GroupRecord.TOPIC));
+        commitAndWait(north, 110);
+        mesh.advanceSeconds(10);
+
+        KnownBug.expectFailure(
+                "open-transaction-blocks-offset-fetch",
+                "offsets are stable",
+                () -> assertThat(east.coordinator.isStable(GROUP))
+                        .as("offsets are stable")
+                        .isTrue());
+    }
+
+    @Test
+    void metadataAboveTheDefaultLimitIsMirrored() {
+        String metadata = "x".repeat(5_000);
+        north.coordinator.commitOffset(
+                GROUP, north.getPartition(ORIGIN), new OffsetAndMetadata(200, Optional.of(0), metadata));
+        mesh.advanceSeconds(5);
+        assertPositions(200, 200, 200);
+
+        KnownBug.expectFailure(
+                "long-commit-metadata",
+                "metadata length",
+                () -> assertThat(east.coordinator
+                                .fetchOffset(GROUP, east.getPartition(ORIGIN))
+                                .metadata()
+                                .length())
+                        .as("metadata length")
+                        .isEqualTo(metadata.length()));
+    }
+}
