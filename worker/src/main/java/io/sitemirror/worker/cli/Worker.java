@@ -16,7 +16,6 @@ import io.sitemirror.worker.migration.CompatibilityTopics;
 import io.sitemirror.worker.migration.MirrorMakerAdopter;
 import io.sitemirror.worker.offsetsync.service.OffsetSyncs;
 import io.sitemirror.worker.position.CheckpointService;
-import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.progress.MissingCopyTracker;
 import io.sitemirror.worker.progress.ProgressLog;
@@ -218,11 +217,10 @@ final class Worker {
                 problems)));
         register(new DigestService(site, config, shared.clients(), transport, membership, shared.catalog()))
                 .serve(operations);
-        http.serve(status, groupId -> PositionsCommand.createTable(positions.getPositions(groupId)), groups -> {
-            FailoverReport report = positions.planFailover(groups, null);
-            return new HttpEndpoints.GroupReadiness.Result(
-                    report.listReadinessFailures(), report.listReadinessWarnings());
-        });
+        http.serve(
+                status,
+                groupId -> PositionsCommand.createTable(positions.getPositions(groupId)),
+                groups -> positions.planFailover(groups, null));
     }
 
     /** Hands the shards over and stops all components. */

@@ -3,10 +3,10 @@ package io.sitemirror.worker.http;
 import com.sun.net.httpserver.HttpServer;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.NamePattern;
+import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -23,10 +23,7 @@ public final class HttpEndpoints implements AutoCloseable {
     /** Checks whether the groups that match a pattern can start at this site. */
     @FunctionalInterface
     public interface GroupReadiness {
-        /** The groups can start if there are no {@code failures}. */
-        record Result(List<String> failures, List<String> warnings) {}
-
-        Result checkGroups(NamePattern groups) throws IOException, InterruptedException;
+        FailoverReport checkGroups(NamePattern groups) throws IOException, InterruptedException;
     }
 
     private final ExecutorService executor =

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpHandler;
 import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.http.HttpEndpoints.GroupLookup;
 import io.sitemirror.worker.http.HttpEndpoints.GroupReadiness;
+import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.status.Json;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.Readiness;
@@ -15,8 +16,12 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -35,6 +40,14 @@ final class HttpRoutes implements HttpHandler {
 
         static Response ofJson(Object report) {
             return new Response(200, "application/json", Json.encode(report));
+        }
+    }
+
+    private static final class InvalidParameterException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        InvalidParameterException(String message) {
+            super(message);
         }
     }
 
@@ -80,6 +93,8 @@ final class HttpRoutes implements HttpHandler {
         }
         try {
             return routeRequest(exchange.getRequestURI());
+        } catch (InvalidParameterException e) {
+            return Response.ofText(400, ProblemRegistry.escapeControlCharacters(String.valueOf(e.getMessage())));
         } catch (IOException e) {
             return Response.ofText(503, String.valueOf(e.getMessage()));
         } catch (InterruptedException e) {
@@ -100,10 +115,13 @@ final class HttpRoutes implements HttpHandler {
             case "/ready" -> {
                 List<String> patterns = getParameters(uri, "group");
                 if (!patterns.isEmpty()) {
-                    yield checkGroupReadiness(patterns);
+                    yield checkGroupReadiness(patterns, parseAccepted(uri, FailoverReport.DECISION_STATES));
                 }
-                Readiness readiness = new Readiness(status.collectSiteStatus().join(), getParameters(uri, "ignore"));
-                yield createReadinessResponse(readiness.getFailures(), readiness.getExclusions());
+                Readiness readiness = new Readiness(
+                        status.collectSiteStatus().join(),
+                        getParameters(uri, "ignore"),
+                        parseAccepted(uri, EnumSet.allOf(Readiness.Condition.class)));
+                yield createReadinessResponse(readiness.getFailures(), readiness.getExclusions(), 503);
             }
             case "/status" -> Response.ofJson(status.collectSiteStatus().join());
             case "/positions" -> {
@@ -126,13 +144,16 @@ final class HttpRoutes implements HttpHandler {
         };
     }
 
-    private static Response createReadinessResponse(List<String> failures, List<String> warnings) {
+    private static Response createReadinessResponse(List<String> failures, List<String> warnings, int failureCode) {
         String details = (failures.isEmpty() ? warnings : failures)
                 .stream().map(ProblemRegistry::escapeControlCharacters).collect(Collectors.joining("\n"));
-        return failures.isEmpty() ? Response.ofText(200, ("ready\n" + details).strip()) : Response.ofText(503, details);
+        return failures.isEmpty()
+                ? Response.ofText(200, ("ready\n" + details).strip())
+                : Response.ofText(failureCode, details);
     }
 
-    private Response checkGroupReadiness(List<String> patterns) throws IOException, InterruptedException {
+    private Response checkGroupReadiness(List<String> patterns, Set<FailoverReport.State> acceptedStates)
+            throws IOException, InterruptedException {
         if (patterns.size() > 1) {
             return Response.ofText(400, "Expected at most one 'group' parameter; join patterns with '|'.");
         }
@@ -147,11 +168,29 @@ final class HttpRoutes implements HttpHandler {
             return Response.ofText(503, MAX_GROUP_QUERY_COUNT + " group queries are in progress; retry.");
         }
         try {
-            GroupReadiness.Result result = groupReadiness.checkGroups(groups);
-            return createReadinessResponse(result.failures(), result.warnings());
+            FailoverReport report = groupReadiness.checkGroups(groups);
+            return createReadinessResponse(
+                    report.listReadinessFailures(acceptedStates),
+                    report.listReadinessWarnings(),
+                    report.needsDecision(acceptedStates) ? 409 : 503);
         } finally {
             groupQueries.release();
         }
+    }
+
+    private static <T extends Enum<T>> Set<T> parseAccepted(URI uri, Set<T> choices) throws InvalidParameterException {
+        Set<T> accepted = new HashSet<>();
+        for (String parameter : getParameters(uri, "accept")) {
+            for (String value : parameter.split(",", -1)) {
+                accepted.add(choices.stream()
+                        .filter(choice ->
+                                choice.name().equalsIgnoreCase(value.strip().replace(' ', '_')))
+                        .findFirst()
+                        .orElseThrow(() -> new InvalidParameterException("Expected 'accept' to be among "
+                                + choices.toString().toLowerCase(Locale.ROOT) + ", found '" + value + "'.")));
+            }
+        }
+        return accepted;
     }
 
     private static List<String> getParameters(URI uri, String name) {

@@ -3,12 +3,20 @@ package io.sitemirror.worker.status;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 
 /** Decides whether groups can move to a site with few repeats; see {@code journal/readiness.md}. */
 public final class Readiness {
     public static final String REJECTED_GROUP_PROBLEM = "position_commit_rejected";
 
-    /** A dark site or a minority of stalled partitions delays readiness no longer than this. */
+    /** What a caller may choose not to wait for, while it affects only a minority. */
+    public enum Condition {
+        STALLED,
+        REJECTED
+    }
+
+    /** The time without progress after which a site counts as dark, and a partition as stalled. */
     private static final long STALL_TIMEOUT_MS = 30_000;
 
     /** The longest delay of an offset sync plus that of a clamped position's next evaluation. */
@@ -16,17 +24,26 @@ public final class Readiness {
 
     private final List<String> failures = new ArrayList<>();
     private final List<String> exclusions = new ArrayList<>();
+    private final Set<Condition> acceptedConditions;
 
     /** Assesses the positions and records from all sites except {@code ignoredSites}. */
-    public Readiness(SiteStatus status, Collection<String> ignoredSites) {
+    public Readiness(SiteStatus status, Collection<String> ignoredSites, Set<Condition> acceptedConditions) {
+        this.acceptedConditions = acceptedConditions;
         checkWorkers(status.workers());
         checkRejectedGroups(status);
         List<String> excludedSites = new ArrayList<>(ignoredSites);
+        boolean isolated = isIsolated(status);
         for (SiteStatus.Flow flow : status.flows()) {
-            if (isOriginDark(status, flow)) {
-                excludedSites.add(flow.origin());
+            if (!isOriginDark(status, flow)) {
+                continue;
+            }
+            if (isolated && !ignoredSites.contains(flow.origin())) {
+                failures.add("This site reaches no other, so its own link may be down. If " + flow.origin()
+                        + " is dark, add ignore=" + flow.origin() + ".");
+            } else {
                 exclusions.add("Site " + flow.origin() + " is unreachable; its positions and records are not awaited.");
             }
+            excludedSites.add(flow.origin());
         }
         long maxCheckpointAgeMs = 0;
         for (CheckpointStatus checkpoint : status.checkpoints()) {
@@ -49,6 +66,13 @@ public final class Readiness {
     /** Returns what is not current, but no longer delays readiness. */
     public List<String> getExclusions() {
         return exclusions;
+    }
+
+    /** Of only two sites, the one that was running when the contact ended counts as the survivor. */
+    private static boolean isIsolated(SiteStatus status) {
+        return status.peers().stream().allMatch(peer -> peer.connectionCount() == 0)
+                && (status.peers().size() > 1
+                        || !status.checkpoints().stream().allMatch(CheckpointStatus::initialImportComplete));
     }
 
     /** The flow's time starts with the worker's assignment, so the wait for the local brokers does not count. */
@@ -76,9 +100,22 @@ public final class Readiness {
                 .mapToInt(CheckpointStatus::groupCount)
                 .sum();
         if (rejectedCount > 0) {
-            (rejectedCount <= Math.max(1, groupCount / 2) ? exclusions : failures)
-                    .add("The brokers reject the positions of " + rejectedCount
-                            + " groups, which `sitemirror status` names.");
+            String reason = "The brokers reject the positions of " + rejectedCount
+                    + " groups, which `sitemirror status` names.";
+            if (rejectedCount <= Math.max(1, groupCount / 2)) {
+                addCondition(Condition.REJECTED, reason);
+            } else {
+                failures.add(reason);
+            }
+        }
+    }
+
+    private void addCondition(Condition condition, String reason) {
+        if (acceptedConditions.contains(condition)) {
+            exclusions.add(reason);
+        } else {
+            failures.add(
+                    reason + " To start anyway, add accept=" + condition.name().toLowerCase(Locale.ROOT) + ".");
         }
     }
 
@@ -105,7 +142,7 @@ public final class Readiness {
                 failures.add("Positions may not have followed the records from " + flow.origin() + " yet.");
             }
         } else if (unchangedMs > STALL_TIMEOUT_MS && laggingCount <= Math.max(1, flow.partitionCount() / 2)) {
-            exclusions.add(partitions + " are stalled; their records are not awaited.");
+            addCondition(Condition.STALLED, partitions + " are stalled.");
         } else {
             failures.add(partitions + " are behind.");
         }

@@ -7,6 +7,9 @@ import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.FailoverRun;
+import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.CatchUpStatus;
 import io.sitemirror.worker.status.CheckpointStatus;
@@ -31,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A site with one worker whose components report fixed figures: north is behind, east is dark. */
 class HttpEndpointsIT {
@@ -71,9 +76,7 @@ class HttpEndpointsIT {
         endpoints.serve(
                 status,
                 groupId -> new Table(List.of("Group"), List.of(List.of(groupId))),
-                groups -> new HttpEndpoints.GroupReadiness.Result(
-                        groups.matches("billing") ? List.of() : List.of("No group matches."),
-                        List.of("Group billing may repeat records.")));
+                groups -> createReport(groups.toString()));
         problems.countLostOffsets("offsets_deleted", 1);
         problems.report("partition_blocked", "<img src=x>-0", "Too large.", "Raise the limit.");
     }
@@ -93,7 +96,8 @@ class HttpEndpointsIT {
         assertThat(sendRequest("GET /ready", "localhost"))
                 .startsWith("HTTP/1.1 503")
                 .contains("Positions from east are not imported yet.");
-        assertThat(sendRequest("GET /ready?ignore=east", "localhost"))
+        assertThat(sendRequest("GET /ready?ignore=east", "localhost")).startsWith("HTTP/1.1 503");
+        assertThat(sendRequest("GET /ready?ignore=east&accept=stalled", "localhost"))
                 .startsWith("HTTP/1.1 200")
                 .contains("ready\n1 of 3000 partitions from north are stalled");
     }
@@ -112,11 +116,23 @@ class HttpEndpointsIT {
     @Test
     void reportsTheReadinessOfGroupsWhileTheSiteIsNotReady() throws IOException {
         assertThat(sendRequest("GET /ready", "localhost")).startsWith("HTTP/1.1 503");
-        assertThat(sendRequest("GET /ready?group=bill.*", "localhost"))
+        assertThat(sendRequest("GET /ready?group=EXACT", "localhost"))
                 .startsWith("HTTP/1.1 200")
-                .contains("ready\nGroup billing may repeat records.");
-        assertThat(sendRequest("GET /ready?group=audit", "localhost")).startsWith("HTTP/1.1 503");
+                .contains("ready\nGroup billing is in state SOURCE_UNREACHABLE");
+        assertThat(sendRequest("GET /ready?group=PENDING", "localhost")).startsWith("HTTP/1.1 503");
         assertThat(sendRequest("GET /ready?group=(", "localhost")).startsWith("HTTP/1.1 400");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DIVERGED, diverged", "RAISED, would_skip", "absent, no_position"})
+    void startGateDoesNotWaitForAStateThatLastsWhileTheSourceIsDark(String group, String state) throws IOException {
+        String request = "GET /ready?group=" + group;
+
+        assertThat(sendRequest(request, "localhost")).startsWith("HTTP/1.1 409").contains("accept=" + state);
+        assertThat(sendRequest(request + "&accept=conflict", "localhost")).startsWith("HTTP/1.1 409");
+        assertThat(sendRequest(request + "&accept=conflict," + state, "localhost"))
+                .startsWith("HTTP/1.1 200");
+        assertThat(sendRequest(request + "&accept=copy_behind", "localhost")).startsWith("HTTP/1.1 400");
     }
 
     @Test
@@ -190,6 +206,21 @@ class HttpEndpointsIT {
                         "<meter",
                         "<td>&lt;img src=x&gt;-0</td>",
                         "<td>&lt;b&gt;billing&amp;x</td>");
+    }
+
+    /** Returns the report of a group from the dark site whose position has the state {@code pattern}, unless that is "absent". */
+    private static FailoverReport createReport(String pattern) {
+        PositionsResponse.Builder response = PositionsResponse.newBuilder()
+                .addAllSites(List.of("east", "harbor"))
+                .addCompleteSites("harbor");
+        if (!pattern.equals("absent")) {
+            response.addGroupsBuilder()
+                    .setSite("harbor")
+                    .setGroup("billing")
+                    .putPositionCounts(pattern, 1)
+                    .putAgeMs("east", 60_000);
+        }
+        return new FailoverRun(pattern, "harbor", null).applyResponse(response.build(), 0, Long.MAX_VALUE);
     }
 
     private void assignWorker() {

@@ -77,7 +77,7 @@ class FailoverScenarioTest {
         assertThat(group.state()).isEqualTo(State.SOURCE_UNREACHABLE);
         assertThat(group.missingRecordCount()).isNull();
         assertThat(group.repeatedRecordCount()).isNull();
-        assertThat(new FailoverReport("east", List.of("north"), List.of(group)).listReadinessFailures())
+        assertThat(new FailoverReport("east", List.of("north"), List.of(group)).listReadinessFailures(Set.of()))
                 .isEmpty();
         assertThat(new FailoverReport("east", List.of("north"), List.of(group)).listReadinessWarnings())
                 .singleElement()
@@ -186,7 +186,7 @@ class FailoverScenarioTest {
         FailoverReport.Group group = stopAndAssessGroup();
         assertThat(group.state()).isEqualTo(State.WOULD_SKIP);
         assertThat(group.skippedRecordCount()).isEqualTo(180);
-        assertThat(new FailoverReport("east", List.of(), List.of(group)).listReadinessFailures())
+        assertThat(new FailoverReport("east", List.of(), List.of(group)).listReadinessFailures(Set.of()))
                 .hasSize(1);
     }
 

@@ -57,13 +57,13 @@ class MissingCopyStatusTest {
         assertThat(status.flows().get(0).lagMs()).isEqualTo(20_000);
         assertThat(status.flows().get(0).backlogRecords()).isNull();
         assertThat(leader.createSample().flows().get(0).retentionMarginMs()).isEqualTo(80_000);
-        assertThat(new Readiness(status, List.of()).getFailures())
+        assertThat(new Readiness(status, List.of(), Set.of()).getFailures())
                 .containsExactly("8 of 8 partitions from north are behind.");
 
         createCopy(8);
         status = leader.getStatusAfter(5_000);
         assertThat(status.flows().get(0).lagMs()).isZero();
-        assertThat(new Readiness(status, List.of()).getFailures()).isEmpty();
+        assertThat(new Readiness(status, List.of(), Set.of()).getFailures()).isEmpty();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +19,7 @@ class ReadinessTest {
             backlog just gone |  0 |  3000 |   900 | 1 | Positions may not have followed the records from north yet. | ''
             positions follow  |  0 |  3400 |   900 | 1 | '' | ''
             briefly stalled   |  1 | 30000 |   900 | 1 | 1 of 10 partitions from north are behind. | ''
-            stalled minority  |  1 | 30001 |   900 | 1 | '' | 1 of 10 partitions from north are stalled; their records are not awaited.
+            stalled minority  |  1 | 30001 |   900 | 1 | 1 of 10 partitions from north are stalled. To start anyway, add accept=stalled. | ''
             stalled majority  |  6 | 90000 |   900 | 1 | 6 of 10 partitions from north are behind. | ''
             dark site         | 10 | 30001 | 40000 | 0 | '' | Site north is unreachable; its positions and records are not awaited.
             late assignment   | 10 |  1000 | 40000 | 0 | Positions from north are 40 s old. 10 of 10 partitions from north are behind. | ''
@@ -35,11 +36,12 @@ class ReadinessTest {
         SiteStatus status =
                 aggregateSamples(createSample(new CatchUpStatus(laggingCount, unchangedMs, 0), ageMs, connectionCount));
 
-        Readiness readiness = new Readiness(status, List.of());
+        Readiness readiness = new Readiness(status, List.of(), Set.of());
 
         assertThat(String.join(" ", readiness.getFailures())).isEqualTo(expectedFailures);
         assertThat(String.join(" ", readiness.getExclusions())).isEqualTo(expectedExclusions);
-        assertThat(new Readiness(status, List.of("north")).getFailures()).isEmpty();
+        assertThat(new Readiness(status, List.of("north"), Set.of()).getFailures())
+                .isEmpty();
     }
 
     @Test
@@ -47,7 +49,7 @@ class ReadinessTest {
         WorkerSample current = createSample(new CatchUpStatus(0, 60_000, 0), 900, 1);
         WorkerSample starting = new WorkerSample(0, List.of(), current.checkpoints(), List.of(), List.of());
 
-        assertThat(new Readiness(aggregateSamples(current, starting), List.of()).getFailures())
+        assertThat(new Readiness(aggregateSamples(current, starting), List.of(), Set.of()).getFailures())
                 .hasSize(1);
     }
 
@@ -55,26 +57,87 @@ class ReadinessTest {
     void waitsUntilTheLagOfATakenOverPartitionIsKnown() {
         SiteStatus status = aggregateSamples(createSample(new CatchUpStatus(0, 60_000, 2), 900, 1));
 
-        assertThat(new Readiness(status, List.of()).getFailures())
+        assertThat(new Readiness(status, List.of(), Set.of()).getFailures())
                 .containsExactly("The lag of 2 partitions from north is not known yet.");
     }
 
     @Test
     void waitsForAnUnreachableWorker() {
-        assertThat(new Readiness(aggregateSamples(), List.of()).getFailures())
+        assertThat(new Readiness(aggregateSamples(), List.of(), Set.of()).getFailures())
                 .contains("Worker a:1 does not answer.", "Positions from north are not imported yet.");
     }
 
     @Test
-    void waitsOnlyIfMostGroupsAreRejected() {
+    void waitsForRejectedGroupsUnlessTheyAreAnAcceptedMinority() {
         WorkerSample sample = createSample(new CatchUpStatus(0, 60_000, 0), 500, 1);
+        SiteStatus minority = aggregateSamples(Map.of("position_commit_rejected", 2), sample);
+        SiteStatus majority = aggregateSamples(Map.of("position_commit_rejected", 3), sample);
+        Set<Readiness.Condition> accepted = Set.of(Readiness.Condition.REJECTED);
 
-        Readiness minority = new Readiness(aggregateSamples(Map.of("position_commit_rejected", 2), sample), List.of());
-        Readiness majority = new Readiness(aggregateSamples(Map.of("position_commit_rejected", 3), sample), List.of());
+        assertThat(new Readiness(minority, List.of(), Set.of()).getFailures())
+                .singleElement()
+                .asString()
+                .contains("2 groups");
+        assertThat(new Readiness(minority, List.of(), accepted).getFailures()).isEmpty();
+        assertThat(new Readiness(minority, List.of(), accepted).getExclusions())
+                .singleElement()
+                .asString()
+                .contains("2 groups");
+        assertThat(new Readiness(majority, List.of(), accepted).getFailures())
+                .singleElement()
+                .asString()
+                .contains("3 groups");
+    }
 
-        assertThat(minority.getFailures()).isEmpty();
-        assertThat(minority.getExclusions()).singleElement().asString().contains("2 groups");
-        assertThat(majority.getFailures()).singleElement().asString().contains("3 groups");
+    @Test
+    void siteThatReachesNoOtherIsNotReadyUnlessBothAreIgnored() {
+        assertThat(new Readiness(createStatusWithDarkNorth(1), List.of(), Set.of()).getFailures())
+                .isEmpty();
+        assertThat(new Readiness(createStatusWithDarkNorth(0), List.of(), Set.of()).getFailures())
+                .hasSize(2);
+        assertThat(new Readiness(createStatusWithDarkNorth(0), List.of("north"), Set.of()).getFailures())
+                .singleElement()
+                .asString()
+                .contains("ignore=east");
+        assertThat(new Readiness(createStatusWithDarkNorth(0), List.of("north", "east"), Set.of()).getFailures())
+                .isEmpty();
+    }
+
+    @Test
+    void oneOfTwoSitesThatReturnsWithoutItsLinkIsNotReady() {
+        WorkerSample dark = createSample(new CatchUpStatus(10, 60_000, 0), 60_000, 0);
+        WorkerSample returned = new WorkerSample(
+                0,
+                dark.flows(),
+                List.of(new CheckpointStatus("north", 5, 0, 0, 0, 60_000, false)),
+                dark.traffic(),
+                List.of());
+
+        assertThat(new Readiness(aggregateSamples(returned), List.of(), Set.of()).getFailures())
+                .singleElement()
+                .asString()
+                .contains("ignore=north");
+    }
+
+    private static SiteStatus createStatusWithDarkNorth(int eastConnectionCount) {
+        WorkerSample north = createSample(new CatchUpStatus(10, 60_000, 0), 60_000, 0);
+        CatchUpStatus eastCatchUp = new CatchUpStatus(eastConnectionCount == 0 ? 10 : 0, 60_000, 0);
+        WorkerSample sample = new WorkerSample(
+                0,
+                List.of(
+                        north.flows().get(0),
+                        new FlowStatus("east", 10, 10, 0, 0, 0, 0, 0, 0, false, Long.MAX_VALUE, eastCatchUp)),
+                List.of(
+                        north.checkpoints().get(0),
+                        new CheckpointStatus("east", 5, 0, 0, 0, eastConnectionCount == 0 ? 60_000 : 500, true)),
+                List.of(new PeerTraffic("east", "records", eastConnectionCount, 0, 0)),
+                List.of());
+        return SiteAggregator.aggregate(
+                "harbor",
+                List.of("north", "east"),
+                List.of(),
+                List.of(new SiteStatus.Worker("a:1", true, true)),
+                List.of(new WorkerReport(sample, sample, Map.of(), List.of(), Map.of())));
     }
 
     private static SiteStatus aggregateSamples(WorkerSample... samples) {

@@ -1,6 +1,11 @@
 package io.sitemirror.worker.position.query;
 
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +14,19 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableSites source sites that did not answer completely, and may have later commits
  */
 public record FailoverReport(String target, List<String> unreachableSites, List<Group> groups) {
+    /** The states in which a start may skip records, and which do not end by themselves. */
+    public static final Set<State> DECISION_STATES = Collections.unmodifiableSet(EnumSet.of(
+            State.SHARE_GROUP,
+            State.CONFLICT,
+            State.NO_POSITION,
+            State.STATEFUL_STREAMS,
+            State.WOULD_SKIP,
+            State.PARTLY_MIRRORED,
+            State.DIVERGED));
+
+    private static final Set<State> STARTABLE_STATES =
+            EnumSet.of(State.SOURCE_UNREACHABLE, State.INEXACT, State.REWOUND, State.SEEDED, State.READY);
+
     /** The first of these conditions that applies to a group. */
     public enum State {
         /** Share groups are not mirrored. */
@@ -96,26 +114,50 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
         return !groups.isEmpty() && groups.stream().allMatch(group -> group.state() == State.READY);
     }
 
-    /** Returns why the groups should not start yet. An unreachable source is no reason: waiting gains nothing. */
-    public List<String> listReadinessFailures() {
-        return groups.isEmpty()
-                ? List.of("No mirrored group matches the pattern.")
-                : groups.stream()
-                        .filter(group -> group.state() != State.READY
-                                && group.state() != State.SEEDED
-                                && group.state() != State.INEXACT
-                                && group.state() != State.REWOUND
-                                && group.state() != State.SOURCE_UNREACHABLE)
-                        .map(group -> "Group " + group.group() + " is in state " + group.state() + ".")
-                        .toList();
+    /**
+     * Returns why the groups should not start yet. An unreachable source is no reason: waiting gains nothing.
+     *
+     * @param acceptedStates those of {@link #DECISION_STATES} in which a group may start
+     */
+    public List<String> listReadinessFailures(Set<State> acceptedStates) {
+        if (groups.isEmpty() && !acceptedStates.contains(State.NO_POSITION)) {
+            return List.of("No mirrored group matches the pattern." + describeDecision(State.NO_POSITION));
+        }
+        return selectUnreadyGroups(acceptedStates)
+                .map(group -> "Group " + group.group() + " is in state " + group.state() + "."
+                        + describeDecision(group.state()))
+                .toList();
+    }
+
+    /** Returns whether waiting cannot end the readiness failures while the unreachable sites stay so. */
+    public boolean needsDecision(Set<State> acceptedStates) {
+        return !unreachableSites.isEmpty()
+                && selectUnreadyGroups(acceptedStates).allMatch(group -> DECISION_STATES.contains(group.state()));
+    }
+
+    private Stream<Group> selectUnreadyGroups(Set<State> acceptedStates) {
+        return groups.stream()
+                .filter(group -> !STARTABLE_STATES.contains(group.state()) && !acceptedStates.contains(group.state()));
+    }
+
+    private static String describeDecision(State state) {
+        return DECISION_STATES.contains(state)
+                ? " To start although records may be skipped, add accept="
+                        + state.name().toLowerCase(Locale.ROOT) + "."
+                : "";
     }
 
     /** Names the groups whose start would repeat records, or might. */
     public List<String> listReadinessWarnings() {
         return groups.stream()
                 .filter(group -> group.state() != State.READY)
-                .map(group -> "Group %s is in state %s with %d of %d positions clamped, and may repeat records."
-                        .formatted(group.group(), group.state(), group.clampedPositionCount(), group.positionCount()))
+                .map(group -> "Group %s is in state %s with %d of %d positions clamped, and may %s records."
+                        .formatted(
+                                group.group(),
+                                group.state(),
+                                group.clampedPositionCount(),
+                                group.positionCount(),
+                                DECISION_STATES.contains(group.state()) ? "skip or repeat" : "repeat"))
                 .toList();
     }
 }

@@ -20,20 +20,9 @@ class OpenVerdictBugsTest {
         FailoverReport report = createReport();
 
         expectFailure(
-                "open-command-answers",
+                "plain-subscription-passes-failover",
                 "exit code 0",
                 () -> assertThat(report.isReady()).as("exit code 0").isFalse());
-    }
-
-    @Test
-    void startGateDoesNotWaitForADivergedGroupOfADarkSource() {
-        addSummary("east").putPositionCounts("DIVERGED", 1).putAgeMs("north", 60_000);
-        FailoverReport report = createReport();
-
-        expectFailure(
-                "open-command-answers",
-                "DIVERGED",
-                () -> assertThat(report.listReadinessFailures()).isEmpty());
     }
 
     private GroupSummary.Builder addSummary(String site) {
