@@ -15,11 +15,13 @@ import java.util.Base64;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.header.Header;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts workers on the logs that those of release a0effeb wrote in the simulated mesh. Group billing is in a conflict
+ * Starts workers on the logs that those of each earlier release wrote in the simulated mesh. Group billing is in a conflict
  * of North (503) and East (203). Group billing-1 ran at North up to 300, and was rewound to 120 at East.
  */
 class PositionMigrationTest {
@@ -27,23 +29,27 @@ class PositionMigrationTest {
     private final SimulatedSite north = mesh.sites.get(0);
     private final SimulatedSite harbor = mesh.sites.get(2);
 
-    /** A line is a batch: site index, topic, kind, producer ID, and each record's timestamp, key and value. */
-    @BeforeEach
-    void loadLogs() throws IOException {
+    /**
+     * A line is a batch: site index, topic, kind, {@code PRODUCER_ID[:EPOCH]}, and each record's timestamp, key and
+     * {@code VALUE[,HEADER_KEY,HEADER_VALUE]}. A null value is {@code -}.
+     */
+    private void loadLogs(String release) throws IOException {
         mesh.sites.forEach(site -> site.setEndOffset("north", 1_000));
         mesh.sites.forEach(SimulatedSite::killWorkers);
-        try (InputStream input = getClass().getResourceAsStream("a0effeb-logs.txt")) {
+        try (InputStream input = getClass().getResourceAsStream(release + "-logs.txt")) {
             new String(input.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .forEach(line -> appendBatch(line.split(" ", -1)));
         }
         mesh.advanceSeconds(60);
-        mesh.restoreAll();
+        mesh.sites.forEach(SimulatedSite::restoreWorkers);
         mesh.advanceSeconds(10);
     }
 
-    @Test
-    void storedConflictLastsUntilItIsResolved() {
+    @ParameterizedTest
+    @ValueSource(strings = {"a0effeb", "a6ff76c"})
+    void storedConflictLastsUntilItIsResolved(String release) throws IOException {
+        loadLogs(release);
         assertThat(harbor.getProblemKinds()).containsExactly("position_conflict");
         assertThat(commitAndFetch(north, "billing", 600)).containsExactly(600L, 203L, 203L);
 
@@ -53,13 +59,30 @@ class PositionMigrationTest {
         assertThat(harbor.getProblemKinds()).isEmpty();
     }
 
-    @Test
-    void storedRewindSupersedesTheHigherCommitBeforeIt() {
+    @ParameterizedTest
+    @ValueSource(strings = {"a0effeb", "a6ff76c"})
+    void storedRewindSupersedesTheHigherCommitBeforeIt(String release) throws IOException {
+        loadLogs(release);
         assertThat(mesh.sites)
                 .map(site -> site.fetchPosition("billing-1", "north"))
                 .containsOnly(120L);
         assertThat(commitAndFetch(harbor, "billing-1", 130)).containsOnly(130L);
         assertThat(commitAndFetch(north, "billing-1", 140)).containsOnly(140L);
+    }
+
+    /** Only the stored state has these checkpoints, because no other site is reachable. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a0effeb", "a6ff76c"})
+    void storedCheckpointsRestoreDeletedTranslations(String release) throws IOException {
+        mesh.isolateSite(harbor);
+        loadLogs(release);
+
+        harbor.coordinator.commitOffset("billing", harbor.getPartition("north"), null);
+        harbor.coordinator.commitOffset("billing-1", harbor.getPartition("north"), null);
+        mesh.advanceSeconds(3);
+
+        assertThat(harbor.fetchPosition("billing", "north")).isEqualTo(203);
+        assertThat(harbor.fetchPosition("billing-1", "north")).isEqualTo(120);
     }
 
     private List<Long> commitAndFetch(SimulatedSite source, String group, long position) {
@@ -74,24 +97,31 @@ class PositionMigrationTest {
         SimulatedLog log =
                 mesh.sites.get(Integer.parseInt(fields[0])).coordinator.getLog(fields[1], "billing");
         LogBatch.Kind kind = LogBatch.Kind.valueOf(fields[2]);
-        ProducerIdentity producer = new ProducerIdentity("worker", Long.parseLong(fields[3]), (short) 0);
+        String[] producerFields = (fields[3] + ":0").split(":", -1);
+        ProducerIdentity producer =
+                new ProducerIdentity("worker", Long.parseLong(producerFields[0]), Short.parseShort(producerFields[1]));
         List<LogRecord> records = new ArrayList<>();
         for (int index = 4; index < fields.length; index += 3) {
+            String[] value = fields[index + 2].split(",", -1);
             records.add(new LogRecord(
                     0,
                     Long.parseLong(fields[index]),
                     decodeBytes(fields[index + 1]),
-                    decodeBytes(fields[index + 2]),
-                    new Header[0]));
+                    decodeBytes(value[0]),
+                    value.length == 1
+                            ? new Header[0]
+                            : new Header[] {
+                                new RecordHeader(value[1], decodeBytes(value[2]).array())
+                            }));
         }
         switch (kind) {
-            case NON_TRANSACTIONAL -> log.appendRecords(records);
+            case NON_TRANSACTIONAL -> log.appendRecords(producer, records);
             case TRANSACTIONAL -> log.appendTransactionalRecords(producer, records);
             case COMMIT_MARKER, ABORT_MARKER -> log.appendMarker(producer, kind == LogBatch.Kind.COMMIT_MARKER);
         }
     }
 
-    private static ByteBuffer decodeBytes(String text) {
-        return ByteBuffer.wrap(Base64.getDecoder().decode(text));
+    private static @Nullable ByteBuffer decodeBytes(String text) {
+        return text.equals("-") ? null : ByteBuffer.wrap(Base64.getDecoder().decode(text));
     }
 }
