@@ -23,8 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Expiry, deletion, resets and repeated moves, in which no inference may replace an application's commit. */
 class GroupLifecycleTest extends CommitScenario {
-    private static final List<String> ORIGINS = List.of(ORIGIN, "east");
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void expiryAtTheFormerSiteLowersNoIdlePartition(boolean stopped) {
@@ -211,23 +209,32 @@ class GroupLifecycleTest extends CommitScenario {
         assertThat(mesh.sites).map(site -> site.fetchPosition("other", ORIGIN)).containsOnly(500L);
     }
 
-    private void runConsumer(SimulatedSite site, String origin, long offset) {
-        site.joinGroup(GROUP, ORIGINS);
-        site.commitPosition(GROUP, origin, offset);
-        mesh.advanceSeconds(12);
-        site.leaveGroup(GROUP);
-        mesh.advanceSeconds(3);
+    @Test
+    void commitThatChangesOnlyItsMetadataReachesASiteWhileTheFormerOneIsDark() {
+        north.stopSite();
+
+        east.coordinator.commitOffset(
+                GROUP, east.getPartition(ORIGIN), new OffsetAndMetadata(100 + east.getShift(ORIGIN), "state"));
+        mesh.advanceSeconds(10);
+
+        assertThat(harbor.coordinator
+                        .fetchOffset(GROUP, harbor.getPartition(ORIGIN))
+                        .metadata())
+                .isEqualTo("state");
     }
 
-    private void deleteGroup(SimulatedSite site) {
-        SimulatedMesh.SITE_NAMES.stream()
-                .filter(origin -> site.fetchPosition(GROUP, origin) >= 0)
-                .forEach(origin -> site.coordinator.commitOffset(GROUP, site.getPartition(origin), null));
-        mesh.advanceSeconds(2);
-    }
+    @Test
+    void assignGroupThatIsDeclaredLatestIsSeededAtTheLogEnd() {
+        configureGroups("latest: [other]");
+        mesh.sites.forEach(site -> site.setPartitionCount(2));
+        mesh.advanceSeconds(1);
 
-    private void commitWithoutLeaderEpoch(SimulatedSite site, long offset) {
-        site.coordinator.resetOffset(GROUP, site.getPartition(ORIGIN), offset + site.getShift(ORIGIN));
+        north.commitPosition("other", ORIGIN, 1_000);
         mesh.advanceSeconds(3);
+
+        assertThat(east.coordinator
+                        .fetchOffset("other", new TopicPartition("north.orders", 1))
+                        .offset())
+                .isEqualTo(1_000 + east.getShift(ORIGIN));
     }
 }

@@ -201,7 +201,7 @@ public final class TranslationPlanner {
         }
         MergeResult merge = position.mergeVersions();
         boolean isAbsent = position.getCommittedOffset() == PositionState.NO_OFFSET;
-        if (hasLostSource(position, merge) && !isAbsent && activity.isActive(position)) {
+        if (hasLostSource(position, merge) && !isAbsent && activity.isOffsetInUse(position)) {
             state.adoptCommittedOffset(position);
             merge = position.mergeVersions();
         }
@@ -256,7 +256,8 @@ public final class TranslationPlanner {
         String site = state.getScope().site();
         return (position.getUnconvertedCommit() != null && merge.includesSite(site))
                 || (merge.getKind() == CheckpointVersion.Kind.SEED
-                        && (position.hasOwnCommit()
+                        && ((position.hasOwnCommit()
+                                        && !position.lacksRewind(CheckpointVersion.joinLineages(merge.winners())))
                                 || merge.winners().stream()
                                         .anyMatch(seed -> seed.site().equals(site) && !seed.passive())));
     }

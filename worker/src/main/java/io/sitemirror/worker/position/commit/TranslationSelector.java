@@ -45,13 +45,15 @@ final class TranslationSelector {
         for (CheckpointVersion version : merge.getCandidates(site)) {
             candidates.add(Objects.requireNonNull(position.findCheckpoint(version.site())));
         }
-        // Of equal checkpoints, the first remains. That is the local one, unless the group has since run at another
-        // site.
-        Checkpoint own = position.hasOwnCommit() && candidates.size() > 1 ? position.findCheckpoint(site) : null;
-        if (own != null && candidates.remove(own)) {
-            boolean continued =
-                    candidates.stream().anyMatch(other -> other.version().continuesRun(own.version()));
-            candidates.add(continued ? candidates.size() : 0, own);
+        if (candidates.size() > 1) {
+            // Of equal checkpoints, the first remains: that of the latest run, or else the local one.
+            List<CheckpointVersion> versions = merge.getCandidates(site);
+            candidates.sort(Comparator.comparingLong((Checkpoint checkpoint) -> versions.stream()
+                            .filter(other -> !other.site().equals(checkpoint.getSite())
+                                    && other.continuesRun(checkpoint.version()))
+                            .count())
+                    .thenComparing(checkpoint ->
+                            !(position.hasOwnCommit() && checkpoint.getSite().equals(site))));
         }
         for (int index = candidates.size() - 1; index >= 0 && takesFurthest(merge); index--) {
             for (int otherIndex = 0; otherIndex < candidates.size(); otherIndex++) {

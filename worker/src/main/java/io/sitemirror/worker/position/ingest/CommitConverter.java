@@ -35,7 +35,7 @@ public final class CommitConverter {
     public CommitConverter(ShardState state, OffsetTranslator offsets) {
         this.state = state;
         this.offsets = offsets;
-        seeder = new Seeder(state);
+        seeder = new Seeder(state, offsets);
     }
 
     /**

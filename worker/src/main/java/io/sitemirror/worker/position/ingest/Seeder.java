@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.ingest;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
@@ -54,9 +55,11 @@ final class Seeder {
     }
 
     private final ShardState state;
+    private final OffsetTranslator offsets;
 
-    Seeder(ShardState state) {
+    Seeder(ShardState state, OffsetTranslator offsets) {
         this.state = state;
+        this.offsets = offsets;
     }
 
     /** Seeds the queued groups, and passes each to {@code onSeeded}. */
@@ -217,7 +220,7 @@ final class Seeder {
     private Map<TopicPartition, Reason> findSeeds(
             GroupState group, Map<String, Reason> topics, Map<String, Integer> previousPartitionCounts) {
         Map<TopicPartition, Reason> seeds = new LinkedHashMap<>();
-        boolean restored = group.takeRestored();
+        Set<String> restoredTopics = group.takeRestoredTopics();
         topics.forEach((name, reason) -> {
             MirrorScope.Topic topic = state.getScope().topics().get(name);
             int firstNewIndex = previousPartitionCounts.getOrDefault(name, Integer.MAX_VALUE);
@@ -227,31 +230,43 @@ final class Seeder {
                 if (position == null || needsSeed(position, reason, index >= firstNewIndex)) {
                     seeds.put(
                             partition,
-                            (index >= firstNewIndex || (restored && position == null && !group.wasUnmirrored(name)))
+                            (index >= firstNewIndex || (position == null && restoredTopics.contains(name)))
                                     ? Reason.INFERRED
                                     : reason);
                 }
             }
         });
-        if (group.takeReused()) {
-            // The other sites still hold the offsets of the former group with this ID.
-            group.positions.values().stream()
-                    .filter(position -> state.getScope().includesPartition(position.partition)
-                            && position.getCommittedOffset() == PositionState.NO_OFFSET
-                            && isRetired(position))
-                    .forEach(position -> seeds.put(position.partition, Reason.ASSIGNED));
+        for (PositionState position : group.positions.values()) {
+            if (position.isSeedDue()
+                    && state.getScope().includesPartition(position.partition)
+                    && isRetired(position)
+                    && confirmTopic(position)) {
+                seeds.putIfAbsent(position.partition, Reason.ASSIGNED);
+            }
         }
         return seeds;
     }
 
     /** Only a subscription replaces an offset that expired or was deleted. A recreated topic needs a new seed. */
-    private static boolean needsSeed(PositionState position, Reason reason, boolean isNewPartition) {
+    private boolean needsSeed(PositionState position, Reason reason, boolean isNewPartition) {
         return position.getCommittedOffset() == PositionState.NO_OFFSET
                 && switch (position.mergeVersions().getKind()) {
                     case COMMIT -> false;
                     case SEED -> isNewPartition && position.getTranslationState() == TranslationState.LOCAL;
-                    case RETIRED -> isNewPartition || reason == Reason.SUBSCRIBED || !position.hasCheckpoints();
+                    case RETIRED ->
+                        isNewPartition
+                                || !position.hasCheckpoints()
+                                || (reason == Reason.SUBSCRIBED && confirmTopic(position));
                 };
+    }
+
+    /** A deleted topic loses its offsets before it leaves the scope. The group is queued again once the result is known. */
+    private boolean confirmTopic(PositionState position) {
+        boolean confirmed = state.confirmTopic(position, offsets);
+        if (!confirmed) {
+            state.suspendPosition(position);
+        }
+        return confirmed;
     }
 
     private void seedPartition(GroupState group, TopicPartition partition, Reason reason) {
@@ -261,16 +276,17 @@ final class Seeder {
         }
         Uuid topicId = Objects.requireNonNull(state.getScope().topics().get(partition.topic()))
                 .originId();
-        Checkpoint former = reason == Reason.INFERRED ? findLowestWinner(position) : null;
+        Checkpoint former = findLowestWinner(position);
         CheckpointVersion version = state.createSeedVersion(position, reason == Reason.INFERRED);
-        if (former != null) {
+        if (former != null
+                && (reason == Reason.INFERRED || !former.position().topicId().equals(topicId))) {
             // The topic was recreated. This position precedes the new records, and the unread ones that copies still
             // hold.
             state.setLocalCheckpoint(
                     position,
                     former.withVersion(version.withDetails(former.version().details())));
         } else if (reason != Reason.INFERRED
-                && position.isSubscribed()
+                && (position.isSubscribed() || (reason == Reason.ASSIGNED && hasRecentCommit(group, partition.topic())))
                 && state.getScope().startsAtLatest(group.name)) {
             state.addLogEndSeed(position, version);
         } else {
@@ -278,6 +294,13 @@ final class Seeder {
                     position,
                     new Checkpoint(version, new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0), ""));
         }
+    }
+
+    private boolean hasRecentCommit(GroupState group, String topic) {
+        long nowMs = state.getCurrentTimeMillis();
+        return group.positions.values().stream()
+                .anyMatch(position -> position.partition.topic().equals(topic)
+                        && position.getHistory().hasRecentCommit(nowMs));
     }
 
     private static @Nullable Checkpoint findLowestWinner(PositionState position) {

@@ -58,6 +58,12 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
                 return previous.withVersion(former.withKind(version.kind(), version.passive()));
             }
         }
+        if (version.kind() == CheckpointVersion.Kind.RETIRED
+                && previous.isAtOrAfter(this)
+                && position.offset() < previous.position.offset()) {
+            // The offsets of an old backup expire as soon as it is restored.
+            return previous.withVersion(version.continueVersion(former, false).withDetails(former.details()));
+        }
         return withVersion(version.continueVersion(former, position.equals(previous.position)));
     }
 

@@ -135,7 +135,8 @@ public record CheckpointVersion(
     }
 
     public boolean supersedes(CheckpointVersion other) {
-        if ((kind == Kind.SEED && other.kind == Kind.COMMIT) || other.continuesStoredMove(this)) {
+        if ((kind != Kind.COMMIT && other.kind == Kind.COMMIT && !followsRemovalOf(other))
+                || other.continuesStoredMove(this)) {
             return false;
         }
         return continuesStoredMove(other)
@@ -198,6 +199,13 @@ public record CheckpointVersion(
     private CheckpointVersion withRewinds(VersionVector rewinds, Set<String> sites) {
         return new CheckpointVersion(
                 site, kind, new Lineage(lineage.startId(), rewinds), runs, passive, sites, details, null);
+    }
+
+    /** Returns whether this retirement or seed was made in the knowledge of the run of {@code commit}. */
+    private boolean followsRemovalOf(CheckpointVersion commit) {
+        return kind == Kind.SEED
+                ? legacyOverrideCount == null && replacesRun(commit)
+                : runs.getCounter(commit.site) >= commit.getRun();
     }
 
     boolean replacesRun(CheckpointVersion other) {

@@ -89,8 +89,9 @@ public record MergeResult(List<CheckpointVersion> winners, List<String> particip
     private static int getRank(CheckpointVersion version) {
         return switch (version.kind()) {
             case COMMIT -> version.passive() ? 3 : 0;
-            case SEED -> version.passive() ? 4 : 1;
-            case RETIRED -> version.passive() ? 5 : 2;
+            case RETIRED -> version.passive() ? 5 : 1;
+            // A seed that follows a retirement supersedes it, so this one is older.
+            case SEED -> version.passive() ? 4 : 2;
         };
     }
 

@@ -12,7 +12,10 @@ public final class ActivityDetector {
         this.clock = clock;
     }
 
-    /** Presumes that members are dead unless their group has a record with at least {@code leaderEpoch}. */
+    /**
+     * Presumes that the members of a group that has moved away are dead, unless it has a record with at least {@code
+     * leaderEpoch}. A coordinator's failover during a takeover looks like a site's restart too.
+     */
     public void setMinMemberLeaderEpoch(int leaderEpoch) {
         minMemberLeaderEpoch = leaderEpoch;
     }
@@ -28,6 +31,12 @@ public final class ActivityDetector {
                         && position.getHistory().isPeriodicCommitExpected(nowMs));
     }
 
+    /** Returns whether the group uses the committed offset at this site, even if the partition is idle. */
+    public boolean isOffsetInUse(PositionState position) {
+        return isActive(position)
+                || (position.isImported() && position.group.isLastActiveSite() && position.group.hasOwnCommit());
+    }
+
     /** An active group still gets a position that it lacks, because a restart without one would skip records. */
     public boolean isProtected(PositionState position, CheckpointVersion.Kind kind) {
         boolean fillsGap = position.getCommittedOffset() == PositionState.NO_OFFSET
@@ -41,6 +50,6 @@ public final class ActivityDetector {
     }
 
     private boolean isPresumedDead(GroupState group) {
-        return group.leaderEpoch < minMemberLeaderEpoch;
+        return group.leaderEpoch < minMemberLeaderEpoch && group.hasMovedAway();
     }
 }

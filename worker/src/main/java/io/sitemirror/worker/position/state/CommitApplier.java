@@ -62,11 +62,13 @@ public final class CommitApplier {
             if (historyChanged || isActivityStored(position)) {
                 state.requestStore(position);
             }
+            state.activeSites.recordLocalCommit(position);
             return;
         }
         boolean absent = position.getCommittedOffset() == PositionState.NO_OFFSET;
         if (absent) {
             state.groupsToSeed.add(position.group);
+            detectReuse(position);
         }
         boolean foreign = isForeignTranslation(position, commit);
         // An absent offset that has a lineage was compacted, possibly together with an unread rewind.
@@ -90,6 +92,29 @@ public final class CommitApplier {
                 new PositionState.LocalCommit(version, commit.offset(), commit.leaderEpoch(), metadata, timestampMs),
                 rewind);
         state.setCommittedOffset(position, commit.offset(), commit.metadata(), false);
+        state.activeSites.recordLocalCommit(position);
+    }
+
+    /**
+     * Requests seeds for the removed offsets of the group, or of the topic, if {@code committed} is the first to have one
+     * again. Single offsets of an {@code assign()} consumer expire while it runs, which changes nothing at other sites.
+     */
+    private void detectReuse(PositionState committed) {
+        Collection<PositionState> positions = committed.group.positions.values();
+        if (committed.group.hasOwnCommit()) {
+            if (!committed.isRemoved()) {
+                return;
+            }
+            positions = positions.stream()
+                    .filter(position -> position.partition.topic().equals(committed.partition.topic()))
+                    .toList();
+        }
+        if (positions.stream().noneMatch(PositionState::hasOwnCommit)) {
+            positions.stream().filter(PositionState::isRemoved).forEach(position -> {
+                position.setSeedDue(true);
+                state.requestStore(position);
+            });
+        }
     }
 
     /**
@@ -221,10 +246,6 @@ public final class CommitApplier {
             PositionState position, MergeResult merge, boolean foreign, long timestampMs) {
         String site = state.getScope().site();
         List<CheckpointVersion> known = position.getVersions();
-        if (merge.getKind() == CheckpointVersion.Kind.RETIRED
-                && position.group.positions.values().stream().noneMatch(PositionState::hasOwnCommit)) {
-            position.group.markReused();
-        }
         // Another replicator's translation continues any lineage.
         long startId = foreign ? 0 : (timestampMs << Short.SIZE) | (char) site.hashCode();
         return merge.getKind() == CheckpointVersion.Kind.COMMIT

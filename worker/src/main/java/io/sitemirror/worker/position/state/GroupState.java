@@ -6,6 +6,7 @@ import io.sitemirror.worker.position.model.CheckpointVersion;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,12 +45,9 @@ public final class GroupState {
     public String owner;
 
     private @Nullable Set<String> subscribedTopics;
-    private boolean restored;
-
-    /** The topics in which the loaded state had a commit that was never mirrored. */
-    private final Set<String> unmirroredTopics = new TreeSet<>();
-
-    private boolean reused;
+    private Set<String> restoredTopics = Set.of();
+    private boolean lastActiveSite;
+    private boolean movedAway;
     private List<String> patterns = List.of();
     private @Nullable OverriddenRewind overriddenRewind;
     private @Nullable String exceededSizeLimit;
@@ -156,31 +154,33 @@ public final class GroupState {
         exceededSeedLimit = description;
     }
 
-    /** Returns whether positions were loaded since the last call, so that partitions may have been added unobserved. */
-    public boolean takeRestored() {
-        boolean wasRestored = restored;
-        restored = false;
-        return wasRestored;
+    /** Returns the topics whose checkpoints were loaded since the last call. They may have grown unobserved. */
+    public Set<String> takeRestoredTopics() {
+        Set<String> topics = restoredTopics;
+        restoredTopics = Set.of();
+        return topics;
     }
 
-    /** Returns whether the group committed in {@code topic} before it was mirrored, so that its partitions are not new. */
-    public boolean wasUnmirrored(String topic) {
-        return unmirroredTopics.contains(topic);
+    public boolean hasOwnCommit() {
+        return positions.values().stream().anyMatch(PositionState::hasOwnCommit);
     }
 
-    void markUnmirrored(String topic) {
-        unmirroredTopics.add(topic);
+    /** See {@link ActiveSiteTracker}. */
+    boolean isLastActiveSite() {
+        return lastActiveSite;
     }
 
-    /** Returns whether the group has made its first commit after a deletion or expiry since the last call. */
-    public boolean takeReused() {
-        boolean wasReused = reused;
-        reused = false;
-        return wasReused;
+    void setLastActiveSite(boolean isLast) {
+        lastActiveSite = isLast;
     }
 
-    void markReused() {
-        reused = true;
+    /** Returns whether a run at another site has begun after the members that were loaded had joined. */
+    boolean hasMovedAway() {
+        return movedAway;
+    }
+
+    void markMovedAway() {
+        movedAway = true;
     }
 
     /** Forgets the subscription of members that have left, because the group has expired or was deleted. */
@@ -188,8 +188,11 @@ public final class GroupState {
         lastSubscribedTopics = getSubscribedTopics();
     }
 
-    void markRestored() {
-        restored = true;
+    void addRestoredTopic(String topic) {
+        if (restoredTopics.isEmpty()) {
+            restoredTopics = new HashSet<>();
+        }
+        restoredTopics.add(topic);
     }
 
     void setExceededSizeLimit(String description) {

@@ -78,6 +78,9 @@ public final class PositionState {
     /** Whether the imported offset is known to be the exact translation of a commit. */
     private boolean translationExact;
 
+    /** Whether the group has started again since its offset was deleted, so that other sites must not keep theirs. */
+    private boolean seedDue;
+
     // The remaining fields are not stored.
 
     /** Null once the position is removed. */
@@ -192,6 +195,10 @@ public final class PositionState {
 
     public boolean isRemovalPending() {
         return removalPending;
+    }
+
+    public boolean isSeedDue() {
+        return seedDue;
     }
 
     public @Nullable PositionBlock getBlock() {
@@ -420,6 +427,8 @@ public final class PositionState {
                 .setRewindCheckpointLost(rewindCheckpointLost)
                 .setRetirementTimeMs(retirementTimeMs)
                 .setRemovalPending(removalPending)
+                .setSeedDue(seedDue)
+                .setLastActiveSite(group.isLastActiveSite())
                 .setCheckpointsOutdated(checkpointsOutdated));
     }
 
@@ -442,6 +451,8 @@ public final class PositionState {
         rewindCheckpointLost = stored.getRewindCheckpointLost();
         retirementTimeMs = stored.getRetirementTimeMs();
         removalPending = stored.getRemovalPending();
+        seedDue = stored.getSeedDue();
+        group.setLastActiveSite(stored.getLastActiveSite());
         checkpointsOutdated = stored.getCheckpointsOutdated();
         checkpoints.forEach(this::putCheckpoint);
         unconvertedCommit = commit;
@@ -475,6 +486,7 @@ public final class PositionState {
         if (offset != NO_OFFSET) {
             localTopicId = topicId == null ? localTopicId : topicId;
             removalPending = false;
+            seedDue = false;
             lineage = Objects.requireNonNullElse(lineage, Lineage.ROOT);
         }
     }
@@ -534,6 +546,17 @@ public final class PositionState {
 
     void setRemovalPending(boolean pending) {
         removalPending = pending;
+    }
+
+    void setSeedDue(boolean due) {
+        seedDue = due;
+    }
+
+    /** Returns whether the offset expired or was deleted, and is not going to be restored unless its topic was deleted. */
+    boolean isRemoved() {
+        return committedOffset == NO_OFFSET
+                && hasCheckpoints()
+                && (removalPending || mergeVersions().getKind() == CheckpointVersion.Kind.RETIRED);
     }
 
     void clearDisplacement() {

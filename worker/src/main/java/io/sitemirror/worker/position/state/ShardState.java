@@ -47,6 +47,7 @@ public final class ShardState {
     public final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
     public final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
     public final CheckpointRecovery recovery = new CheckpointRecovery(this);
+    final ActiveSiteTracker activeSites = new ActiveSiteTracker(this);
     private final List<PositionState> versionsToStore = new ArrayList<>();
     private final List<PositionState> requiredStores = new ArrayList<>();
 
@@ -195,10 +196,10 @@ public final class ShardState {
 
     /** Completes a loaded position. The first release stored no lineage, and translated only the current checkpoints. */
     public void finishRestore(PositionState position) {
-        position.group.markRestored();
-        if (position.hasOwnCommit() && !position.hasCheckpoints()) {
-            position.group.markUnmirrored(position.partition.topic());
+        if (position.hasCheckpoints()) {
+            position.group.addRestoredTopic(position.partition.topic());
         }
+        activeSites.recordRestoredPosition(position);
         if (position.getCommittedOffset() == PositionState.NO_OFFSET || position.getUnconvertedCommit() != null) {
             requestTopicCheck(position);
         }
@@ -251,6 +252,9 @@ public final class ShardState {
     }
 
     public void resumePosition(PositionState position) {
+        if (position.isRemoved()) {
+            groupsToSeed.add(position.group);
+        }
         if (position.isClamped() && position.getUnconvertedCommit() == null) {
             clampedAdvances.addPosition(position);
         } else {
@@ -397,6 +401,7 @@ public final class ShardState {
         position.group.clearFormerSubscription();
         position.setRemovalPending(position.isRemovalPending()
                 || position.hasOwnCommit()
+                || (position.isImported() && findFinalCheckpoint(position) != null)
                 || position.mergeVersions().winners().stream()
                         .anyMatch(winner -> winner.site().equals(scope.site()) && !winner.passive()));
         if (!position.isRemovalPending()) {
@@ -430,16 +435,52 @@ public final class ShardState {
                 && (position.getLocalTopicId() == null || topicId.equals(position.getLocalTopicId()))) {
             retireRemovedOffset(position);
         }
+        if (position.isRemovalPending()) {
+            position.setSeedDue(false);
+        }
         position.setRemovalPending(false);
         position.setLocalTopicId(topicId);
         requestStore(position);
         return true;
     }
 
+    /** Where the group last ran, the retirement supersedes the commits of its former sites, which may be unreachable. */
     private void retireRemovedOffset(PositionState position) {
         position.setRemovalPending(false);
         position.setLineage(null);
+        groupsToSeed.add(position.group);
+        Checkpoint last = findFinalCheckpoint(position);
+        if (last != null
+                && position.getCheckpoints().stream()
+                        .anyMatch(other -> !other.getSite().equals(scope.site()))) {
+            setLocalCheckpoint(
+                    position,
+                    last.withVersion(internVersion(createSupersedingVersion(position)
+                            .withDetails(last.version().details())
+                            .toRetired())));
+        }
         retireLocalCheckpoint(position);
+    }
+
+    /** Returns the current commit of a group that last ran at this site and is in no conflict, otherwise null. */
+    private @Nullable Checkpoint findFinalCheckpoint(PositionState position) {
+        MergeResult merge = position.mergeVersions();
+        if (!position.group.isLastActiveSite()
+                || merge.isIndependent()
+                || merge.getKind() != CheckpointVersion.Kind.COMMIT) {
+            return null;
+        }
+        return position.getCheckpoints().stream()
+                .filter(checkpoint -> merge.includesSite(checkpoint.getSite()))
+                .reduce((first, second) -> {
+                    boolean sameRewinds = first.version()
+                            .lineage()
+                            .rewinds()
+                            .equals(second.version().lineage().rewinds());
+                    boolean preferred = sameRewinds ? second.isAtOrAfter(first) : first.isAtOrAfter(second);
+                    return preferred ? second : first;
+                })
+                .orElse(null);
     }
 
     /** Applies the consequences of {@code merge} that do not depend on offsets. */
@@ -516,6 +557,9 @@ public final class ShardState {
                             nowMs);
         }
         position.putRemoteCheckpoint(checkpoint);
+        if (!version.site().equals(scope.site())) {
+            activeSites.recordRemoteChange(position, previous, checkpoint);
+        }
         markChanged(position);
     }
 
@@ -598,6 +642,7 @@ public final class ShardState {
                 ? CheckpointVersion.startRun(known, scope.site(), Lineage.ROOT, nowMs)
                 : CheckpointVersion.createAfter(known, scope.site(), Set.of(), nowMs);
         seededPositions.add(position);
+        position.setSeedDue(false);
         return internVersion(version.withKind(CheckpointVersion.Kind.SEED, inferred));
     }
 
@@ -621,7 +666,7 @@ public final class ShardState {
         return counts;
     }
 
-    long getCurrentTimeMillis() {
+    public long getCurrentTimeMillis() {
         return clock.getCurrentTimeMillis();
     }
 

@@ -1,0 +1,226 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A deletion where the group last ran is final, and one at a former site changes nothing. */
+class GroupDeletionTest extends CommitScenario {
+    /** Kafka Connect resets a sink in this way. */
+    @Test
+    void resetByDeletionReplaysEverythingAtEverySite() {
+        runConsumer(north, ORIGIN, 500);
+        runConsumer(east, ORIGIN, 900);
+
+        deleteGroup(east);
+        mesh.advanceSeconds(10);
+        assertPositions(900, -1, 900);
+
+        runConsumer(east, "east", 7);
+        assertPositions(0, -1, 0);
+    }
+
+    @Test
+    void seedOfAFormerSiteDoesNotUndoADeletion() {
+        runConsumer(north, ORIGIN, 200);
+        runConsumer(east, "east", 500);
+        mesh.isolateSite(north);
+
+        deleteGroup(east);
+        mesh.advanceSeconds(5);
+        assertThat(east.fetchPosition(GROUP, "east")).isEqualTo(-1);
+        assertThat(harbor.fetchPosition(GROUP, "east")).isEqualTo(500);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+        assertThat(east.fetchPosition(GROUP, "east")).isEqualTo(-1);
+    }
+
+    @Test
+    void commitOfADarkSiteDoesNotUndoADeletion() {
+        north.joinGroup(GROUP, ORIGINS);
+        commitAndWait(north, 500);
+        north.stopSite();
+        runConsumer(east, ORIGIN, 900);
+
+        deleteGroup(east);
+        mesh.advanceSeconds(5);
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+        assertPositions(900, -1, 900);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitOfACutOffSiteDoesNotEnterAReusedGroup(boolean cutBeforeMove) {
+        runConsumer(harbor, ORIGIN, 500);
+        if (cutBeforeMove) {
+            mesh.isolateSite(harbor);
+        }
+        runConsumer(north, ORIGIN, 900);
+        mesh.isolateSite(harbor);
+
+        deleteGroup(north);
+        runConsumer(north, "east", 7);
+        assertPositions(-1, 0, cutBeforeMove ? 500 : 900);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+        assertPositions(-1, 0, 0);
+    }
+
+    @Test
+    void deletionOfAnAssignGroupIncludesItsIdlePartitions() {
+        east.commitPosition(GROUP, "east", 7);
+        mesh.advanceSeconds(10);
+
+        deleteGroup(east);
+        mesh.advanceSeconds(5);
+
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionAtACutOffFormerSiteLowersNothing(boolean overlaps) {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        if (overlaps) {
+            commitAndWait(east, 110);
+            commitAndWait(north, 105);
+        }
+        mesh.isolateSite(north);
+        north.leaveGroup(GROUP);
+        commitAndWait(east, 900);
+        deleteGroup(north);
+        mesh.advanceSeconds(10);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        assertPositions(900, 900, 900);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupThatIsReusedAtOnceKeepsNoOffsetInACopy(boolean replayed) {
+        commitTwoPartitions("east");
+        if (replayed) {
+            north.killWorkers();
+        }
+
+        removeOffsets(north, "east");
+        north.coordinator.commitOffset(GROUP, north.getPartition(ORIGIN), null);
+        north.setCatalogCurrent(false);
+        north.commitPosition(GROUP, "east", 5);
+        north.restoreWorkers();
+        mesh.advanceSeconds(12);
+        north.setCatalogCurrent(true);
+        restartWorkers(north);
+        mesh.advanceSeconds(10);
+
+        assertThat(fetchSecondPosition(harbor, "east")).isZero();
+    }
+
+    @Test
+    void assignGroupKeepsNoDeletedOffsetOfOneTopic() {
+        commitTwoPartitions("east");
+
+        removeOffsets(north, "east");
+        mesh.advanceSeconds(5);
+        north.commitPosition(GROUP, "east", 5);
+        mesh.advanceSeconds(10);
+
+        assertThat(fetchSecondPosition(harbor, "east")).isZero();
+        assertPositions(100, 100, 100);
+    }
+
+    @Test
+    void expiryOfOneIdlePartitionOfAnAssignGroupLowersNothing() {
+        commitTwoPartitions("east");
+
+        north.coordinator.commitOffset(GROUP, getSecondPartition(north, "east"), null);
+        north.commitPosition(GROUP, "east", 600);
+        mesh.advanceSeconds(10);
+
+        assertThat(fetchSecondPosition(harbor, "east")).isEqualTo(500);
+    }
+
+    @Test
+    void idlePartitionOfAnAssignGroupOutlivesItsExpiryAtTheFormerSite() {
+        east.commitPosition(GROUP, "east", 7);
+        mesh.advanceSeconds(12);
+        restartWorkers(east);
+
+        deleteGroup(north);
+        mesh.advanceSeconds(10);
+
+        assertPositions(100, 100, 100);
+    }
+
+    @Test
+    void topicThatIsDeletedUnderARunningGroupIsNotSeeded() {
+        north.joinGroup(GROUP, ORIGINS);
+        north.commitPosition(GROUP, "east", 7);
+        commitAndWait(north, 900);
+
+        north.setCatalogCurrent(false);
+        north.coordinator.commitOffset(GROUP, north.getPartition(ORIGIN), null);
+        north.joinGroup(GROUP, ORIGINS);
+        mesh.advanceSeconds(2);
+        north.catalog.set(new TopicCatalog(true, Map.of(), north.catalog.get().remoteTopics(), Map.of()));
+        mesh.advanceSeconds(1);
+        north.setCatalogCurrent(true);
+        mesh.advanceSeconds(10);
+
+        assertPositions(-1, 900, 900);
+    }
+
+    @Test
+    void subscriptionThatGrowsWithoutAWorkerIsNotSeededWhereTheGroupRuns() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(12);
+        north.killWorkers();
+
+        north.joinGroup(GROUP, ORIGINS);
+        north.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertThat(north.fetchPosition(GROUP, "east")).isEqualTo(-1);
+        assertThat(harbor.fetchPosition(GROUP, "east")).isZero();
+    }
+
+    private void commitTwoPartitions(String origin) {
+        mesh.sites.forEach(site -> site.setPartitionCount(2));
+        mesh.advanceSeconds(1);
+        north.commitPosition(GROUP, origin, 500);
+        north.coordinator.commitOffset(
+                GROUP, getSecondPartition(north, origin), new OffsetAndMetadata(500 + north.getShift(origin)));
+        mesh.advanceSeconds(12);
+        assertThat(fetchSecondPosition(harbor, origin)).isEqualTo(500);
+    }
+
+    private static void removeOffsets(SimulatedSite site, String origin) {
+        site.coordinator.commitOffset(GROUP, site.getPartition(origin), null);
+        site.coordinator.commitOffset(GROUP, getSecondPartition(site, origin), null);
+    }
+
+    private static TopicPartition getSecondPartition(SimulatedSite site, String origin) {
+        return new TopicPartition(site.getPartition(origin).topic(), 1);
+    }
+
+    private static long fetchSecondPosition(SimulatedSite site, String origin) {
+        return site.coordinator
+                        .fetchOffset(GROUP, getSecondPartition(site, origin))
+                        .offset()
+                - site.getShift(origin);
+    }
+}
