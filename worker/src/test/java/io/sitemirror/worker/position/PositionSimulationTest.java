@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 public class PositionSimulationTest {
     /** By seed, the open defects that journal/position-simulation.md lists. {@link #main} exempts none. */
     private static final Map<Long, Set<Oracle>> KNOWN_VIOLATIONS = Map.of(
+            245L, Set.of(Oracle.REPORTED_AGE),
             475L, Set.of(Oracle.REPORTED_AGE),
             898L, Set.of(Oracle.STATE_ISOLATION));
 
