@@ -132,7 +132,7 @@ public final class MissingCopyTracker {
                     flow.backlogRecords(),
                     missingCount == 0 ? Math.max(flow.backlogAgeMs(), nowMs - exportsKnownMs) : Long.MAX_VALUE,
                     Math.max(lagMs, nowMs - exportsKnownMs),
-                    true,
+                    flow.initialCopyPending() || missingCount > 0 || siteExports == null,
                     retentionMarginMs,
                     missingCount == 0
                             ? catchUp

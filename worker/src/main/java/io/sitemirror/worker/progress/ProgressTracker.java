@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +24,13 @@ final class ProgressTracker {
     /** A component's status includes a new shard after this time. */
     private static final long STATUS_DELAY_MS = 2_000;
 
-    /** A shard of this worker. {@code inheritedMs} is {@link Long#MAX_VALUE} once its own measurement applies. */
-    private record Ownership(long takeoverMs, long inheritedMs, long completeUntilMs) {}
+    /**
+     * A shard of this worker.
+     *
+     * @param inheritedMs {@link Long#MAX_VALUE} once its own measurement applies
+     * @param firstCopy whether a partition may never have been complete, so that its lag says nothing about older records
+     */
+    private record Ownership(long takeoverMs, long inheritedMs, long completeUntilMs, boolean firstCopy) {}
 
     private final String site;
     private final Membership membership;
@@ -63,8 +70,17 @@ final class ProgressTracker {
     /** Returns the wall-clock time up to which each owned shard was complete in the last sample. */
     synchronized Map<ProgressKey, Long> getCompleteTimes() {
         Map<ProgressKey, Long> times = new HashMap<>();
-        ownerships.forEach((key, ownership) -> times.put(key, ownership.completeUntilMs()));
+        ownerships.forEach((key, ownership) -> {
+            times.put(key, ownership.completeUntilMs());
+            if (ownership.firstCopy() || hasStoredFirstCopy(key)) {
+                times.put(key.toFirstCopyKey(), ownership.firstCopy() ? ownership.completeUntilMs() : Long.MAX_VALUE);
+            }
+        });
         return times;
+    }
+
+    private boolean hasStoredFirstCopy(ProgressKey key) {
+        return key.kind() == Kind.RECORDS && !Objects.equals(storedTimes.apply(key.toFirstCopyKey()), Long.MAX_VALUE);
     }
 
     private final class Update {
@@ -80,20 +96,31 @@ final class ProgressTracker {
 
         long continueAge(Kind kind, String remoteSite, long measuredAgeMs, boolean caughtUp) {
             List<WorkerInfo> owners = getOwners(kind, remoteSite);
+            Map<ProgressKey, Ownership> owned = new HashMap<>();
+            for (int shard = 0; shard < owners.size(); shard++) {
+                if (owners.get(shard).equals(membership.getSelf())) {
+                    owned.computeIfAbsent(new ProgressKey(kind, remoteSite, shard), this::findOwnership);
+                }
+            }
+            // Without a takeover, only a new partition can be one that has not caught up.
+            boolean hasNewPartition = kind == Kind.RECORDS
+                    && !caughtUp
+                    && owned.values().stream().allMatch(ownership -> ownership.inheritedMs() == Long.MAX_VALUE);
             long measuredMs = nowMs - measuredAgeMs;
             long oldestMs = measuredMs;
-            for (int shard = 0; shard < owners.size(); shard++) {
-                ProgressKey key = new ProgressKey(kind, remoteSite, shard);
-                Ownership ownership = owners.get(shard).equals(membership.getSelf()) ? findOwnership(key) : null;
-                if (ownership != null) {
-                    boolean superseded = caughtUp && measuredMs > ownership.takeoverMs() + STATUS_DELAY_MS;
-                    long inheritedMs = superseded ? Long.MAX_VALUE : ownership.inheritedMs();
-                    ownerships.put(
-                            key, new Ownership(ownership.takeoverMs(), inheritedMs, Math.min(measuredMs, inheritedMs)));
-                    oldestMs = caughtUp && measuredMs > ownership.takeoverMs()
-                            ? oldestMs
-                            : Math.min(oldestMs, inheritedMs);
-                }
+            for (Map.Entry<ProgressKey, Ownership> entry : owned.entrySet()) {
+                Ownership ownership = entry.getValue();
+                boolean measured = caughtUp && measuredMs > ownership.takeoverMs();
+                boolean superseded = caughtUp && measuredMs > ownership.takeoverMs() + STATUS_DELAY_MS;
+                long inheritedMs = superseded ? Long.MAX_VALUE : ownership.inheritedMs();
+                ownerships.put(
+                        entry.getKey(),
+                        new Ownership(
+                                ownership.takeoverMs(),
+                                inheritedMs,
+                                Math.min(measuredMs, inheritedMs),
+                                hasNewPartition || (ownership.firstCopy() && !measured)));
+                oldestMs = measured ? oldestMs : Math.min(oldestMs, inheritedMs);
             }
             return nowMs - oldestMs;
         }
@@ -101,9 +128,15 @@ final class ProgressTracker {
         /** Returns the ages of the shards that {@link #continueAge} has not covered, or null while the times are loading. */
         @Nullable
         StoredAges findStoredAges() {
-            StoredAges ages = new StoredAges(new HashMap<>(), new HashMap<>());
+            StoredAges ages = new StoredAges(
+                    new HashMap<>(),
+                    new HashMap<>(),
+                    ownerships.entrySet().stream()
+                            .filter(entry -> entry.getValue().firstCopy())
+                            .map(entry -> entry.getKey().remoteSite())
+                            .collect(Collectors.toSet()));
             for (String remoteSite : assignment.sinkOwners().keySet()) {
-                for (Kind kind : Kind.values()) {
+                for (Kind kind : List.of(Kind.RECORDS, Kind.POSITIONS)) {
                     for (int shard = 0; shard < getOwners(kind, remoteSite).size(); shard++) {
                         ProgressKey key = new ProgressKey(kind, remoteSite, shard);
                         Long storedMs = storedTimes.apply(key);
@@ -113,7 +146,11 @@ final class ProgressTracker {
                         if (!ownerships.containsKey(key)) {
                             (kind == Kind.RECORDS ? ages.recordsMs() : ages.positionsMs())
                                     .computeIfAbsent(remoteSite, unused -> new HashMap<>())
-                                    .put(shard, storedMs == Long.MAX_VALUE ? storedMs : nowMs - storedMs);
+                                    .put(
+                                            shard,
+                                            storedMs == Long.MAX_VALUE || hasStoredFirstCopy(key)
+                                                    ? Long.MAX_VALUE
+                                                    : nowMs - storedMs);
                         }
                     }
                 }
@@ -135,7 +172,13 @@ final class ProgressTracker {
 
         private @Nullable Ownership findOwnership(ProgressKey key) {
             Long storedMs = previous.containsKey(key) ? null : storedTimes.apply(key);
-            return storedMs == null ? previous.get(key) : new Ownership(nowMs, storedMs, storedMs);
+            return storedMs == null
+                    ? previous.get(key)
+                    : new Ownership(
+                            nowMs,
+                            storedMs,
+                            storedMs,
+                            key.kind() == Kind.RECORDS && (storedMs == Long.MAX_VALUE || hasStoredFirstCopy(key)));
         }
     }
 }

@@ -63,7 +63,9 @@ public final class SiteAggregator {
         // Without the stored times, a worker's lag starts at its takeover.
         boolean lagKnown = storedAges.isEmpty()
                 ? flows.getCurrent().filter(flow -> !flow.initialCopyPending()).count() >= workerCount
-                : lagMs != Long.MAX_VALUE;
+                : lagMs != Long.MAX_VALUE
+                        && storedAges.stream()
+                                .noneMatch(ages -> ages.firstCopyOrigins().contains(origin));
         // A report without stored ages does not tell which shards it covers.
         boolean shardUnreported = storedLagMs.isPresent() && storedAges.size() == reports.size();
         boolean backlogKnown = !shardUnreported

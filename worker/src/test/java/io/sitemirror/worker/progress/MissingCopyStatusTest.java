@@ -54,7 +54,8 @@ class MissingCopyStatusTest {
         Leader leader = new Leader(1);
 
         SiteStatus status = leader.getStatusAfter(20_000);
-        assertThat(status.flows().get(0).lagMs()).isEqualTo(20_000);
+        assertThat(leader.createSample().flows().get(0).lagMs()).isEqualTo(20_000);
+        assertThat(status.flows().get(0).lagMs()).isGreaterThanOrEqualTo(20_000);
         assertThat(status.flows().get(0).backlogRecords()).isNull();
         assertThat(leader.createSample().flows().get(0).retentionMarginMs()).isEqualTo(80_000);
         assertThat(new Readiness(status, List.of(), Set.of()).getFailures())
@@ -120,7 +121,11 @@ class MissingCopyStatusTest {
                             "harbor",
                             new SiteAssignment("harbor", 1, workers, self, owners, Map.of("north", owners), owners)));
             missingCopies = new MissingCopyTracker("harbor", membership, config, catalog, () -> exports);
-            progress = new ProgressTracker("harbor", membership, key -> storedTimes.getOrDefault(key, nowMs));
+            progress = new ProgressTracker(
+                    "harbor",
+                    membership,
+                    key -> storedTimes.getOrDefault(
+                            key, key.kind() == ProgressKey.Kind.FIRST_COPY ? Long.MAX_VALUE : nowMs));
             createSample();
         }
 

@@ -16,6 +16,7 @@ import io.sitemirror.worker.status.WorkerReport;
 import io.sitemirror.worker.status.WorkerSample;
 import io.sitemirror.worker.testing.StaticMembership;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,8 @@ class TakeoverStatusTest {
 
     private final Membership membership = new StaticMembership("harbor", SELF);
     private @Nullable Long storedTimeMs = NOW_MS - 40_000;
-    private final ProgressTracker tracker = new ProgressTracker("harbor", membership, key -> storedTimeMs);
+    private final Map<ProgressKey, Long> storedOverrides = new HashMap<>();
+    private ProgressTracker tracker = new ProgressTracker("harbor", membership, this::getStoredTime);
 
     @Test
     void workerThatReportsNoFlowYetHasTheStoredLag() throws IOException {
@@ -79,6 +81,39 @@ class TakeoverStatusTest {
 
         assertThat(getStatus(List.of(CURRENT_FLOW)).checkpoints().get(0).ageMs())
                 .isEqualTo(4_500);
+    }
+
+    @Test
+    void lagIsUnknownUntilANewCopyHasCaughtUpAlsoAfterATakeover() throws IOException {
+        assignShards(SELF, SELF);
+        tracker.adjustSample(createSample(List.of(CURRENT_FLOW)), NOW_MS - 20_000);
+        tracker.adjustSample(createSample(List.of(CURRENT_FLOW)), NOW_MS - 10_000);
+        List<FlowStatus> filling = List.of(new FlowStatus(
+                "north", 4, 4, 0, 0, 0, 900, 0, 4_000, true, Long.MAX_VALUE, new CatchUpStatus(1, 0, 0)));
+
+        SiteStatus.Flow flow = getStatus(filling).flows().get(0);
+        assertThat(flow.hasKnownLag()).isFalse();
+        assertThat(flow.backlogRecords()).isEqualTo(900);
+
+        storedOverrides.putAll(tracker.getCompleteTimes());
+        tracker = new ProgressTracker("harbor", membership, this::getStoredTime);
+        assertThat(getStatus(List.of()).flows().get(0).hasKnownLag()).isFalse();
+        tracker.adjustSample(createSample(filling), NOW_MS - 1_000);
+        assertThat(getStatus(filling).flows().get(0).hasKnownLag()).isFalse();
+        assertThat(getStatus(List.of(CURRENT_FLOW)).flows().get(0).lagMs()).isEqualTo(500);
+
+        storedOverrides.putAll(tracker.getCompleteTimes());
+        tracker = new ProgressTracker("harbor", membership, this::getStoredTime);
+        assertThat(getStatus(filling).flows().get(0).hasKnownLag()).isTrue();
+    }
+
+    private @Nullable Long getStoredTime(ProgressKey key) {
+        if (storedOverrides.containsKey(key)) {
+            return storedOverrides.get(key);
+        }
+        return key.kind() == ProgressKey.Kind.FIRST_COPY && storedTimeMs != null
+                ? Long.valueOf(Long.MAX_VALUE)
+                : storedTimeMs;
     }
 
     private void assignShards(WorkerInfo first, WorkerInfo second) {
