@@ -48,6 +48,9 @@ final class ProcessedRecordFilter implements AutoCloseable {
         OriginHeader lastHeader;
         /** A failure prevented the evaluation of a jump, which therefore counts as a rewind. */
         boolean rewindPending;
+
+        /** This filter has stored a replay without an end, which would also apply to later moves. */
+        boolean replayEndUnknown;
     }
 
     private final Map<TopicPartition, PartitionState> partitions = new HashMap<>();
@@ -75,10 +78,13 @@ final class ProcessedRecordFilter implements AutoCloseable {
         PartitionState state = partitions.computeIfAbsent(partition, key -> new PartitionState());
         ConsumerRecord<?, ?> first = records.get(0);
         boolean jumped = first.offset() != state.nextOffset;
-        if ((jumped || state.dropping || state.rewindPending) && !tryUpdateState(partition, state, first)) {
+        boolean backingOff = isBackingOff();
+        if ((jumped || state.dropping || state.rewindPending || state.replayEndUnknown)
+                && !tryUpdateState(partition, state, first)) {
             state.dropping = false;
-            state.rewindPending |=
-                    jumped && findHeader(first).isPresent() && !storePossibleRewind(partition, state, first.offset());
+            state.rewindPending |= jumped
+                    && findHeader(first).isPresent()
+                    && !storePossibleRewind(partition, state, first.offset(), backingOff);
         }
         state.nextOffset = records.get(records.size() - 1).offset() + 1;
         ClampedPosition position = state.dropping ? clampedPositions.get(partition) : null;
@@ -95,11 +101,22 @@ final class ProcessedRecordFilter implements AutoCloseable {
         group.close();
     }
 
+    private boolean isBackingOff() {
+        return nanoClock.getAsLong() - retryDeadlineNanos < 0;
+    }
+
     private boolean tryUpdateState(TopicPartition partition, PartitionState state, ConsumerRecord<?, ?> first) {
-        if (nanoClock.getAsLong() - retryDeadlineNanos < 0) {
+        if (isBackingOff()) {
             return false;
         }
         try {
+            if (state.replayEndUnknown) {
+                clampedPositions = group.readClampedPositions();
+                ClampedPosition position = clampedPositions.get(partition);
+                group.writeReplayEnd(
+                        partition, position == null ? 0 : position.unclamped().offset());
+                state.replayEndUnknown = false;
+            }
             Optional<OriginHeader> header = findHeader(first);
             state.dropping = header.isPresent()
                     && shouldDrop(partition, state, first, header.get().offset());
@@ -116,17 +133,13 @@ final class ProcessedRecordFilter implements AutoCloseable {
     }
 
     /** Stores a jump that could not be evaluated as a rewind, and returns false if that failed. Delivering first would let the consumer commit part of a replay and exit, after which its successor would drop the remainder. */
-    private boolean storePossibleRewind(TopicPartition partition, PartitionState state, long recordOffset) {
+    private boolean storePossibleRewind(
+            TopicPartition partition, PartitionState state, long recordOffset, boolean mayRefresh) {
         long deadlineNanos = nanoClock.getAsLong() + storeTimeout.toNanos();
         while (true) {
             try {
                 if (!continuesWithoutSeek(partition, state, recordOffset)) {
-                    ClampedPosition position = clampedPositions.get(partition);
-                    group.writeReplayEnd(
-                            partition,
-                            position == null
-                                    ? Long.MAX_VALUE
-                                    : position.unclamped().offset());
+                    storeReplayEnd(partition, state, mayRefresh);
                 }
                 return true;
             } catch (KafkaException e) {
@@ -135,6 +148,28 @@ final class ProcessedRecordFilter implements AutoCloseable {
                     return false;
                 }
             }
+        }
+    }
+
+    /** A replay without a clamped position needs no entry. If the positions are unreadable, the entry has no end yet. */
+    private void storeReplayEnd(TopicPartition partition, PartitionState state, boolean mayRefresh) {
+        boolean unknown = !clampedPositions.containsKey(partition) && !(mayRefresh && tryRefreshPositions());
+        ClampedPosition position = clampedPositions.get(partition);
+        if (unknown || position != null) {
+            group.writeReplayEnd(
+                    partition,
+                    position == null ? Long.MAX_VALUE : position.unclamped().offset());
+            state.replayEndUnknown = unknown;
+        }
+    }
+
+    private boolean tryRefreshPositions() {
+        try {
+            clampedPositions = group.readClampedPositions();
+            return true;
+        } catch (KafkaException | IllegalArgumentException e) {
+            LOG.debug("Cannot read the clamped positions", e);
+            return false;
         }
     }
 

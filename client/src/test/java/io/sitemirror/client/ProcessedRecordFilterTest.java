@@ -245,6 +245,23 @@ class ProcessedRecordFilterTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seekAfterAFailureLeavesNoReplayWithoutAClampedPosition(boolean unavailableDuringSeek) {
+        positions = Map.of();
+        unavailable = true;
+        countDropped(20, 30);
+        unavailable = unavailableDuringSeek;
+        countDropped(25, 40);
+        assertThat(replayEnd).isEqualTo(unavailableDuringSeek ? Long.MAX_VALUE : 0);
+
+        unavailable = false;
+        nowNanos += ProcessedRecordFilter.FAILURE_BACKOFF.toNanos();
+        countDropped(40, 50);
+
+        assertThat(replayEnd).isZero();
+    }
+
     private void assertReplaySurvivesRestart() {
         assertThat(countDropped(10, 60)).isZero();
         commitFetchPosition(60);
