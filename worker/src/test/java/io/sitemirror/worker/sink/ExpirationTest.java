@@ -1,8 +1,13 @@
 package io.sitemirror.worker.sink;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.kafka.produce.BrokerTimeouts;
+import io.sitemirror.worker.status.Problem;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +57,118 @@ class ExpirationTest extends SinkScenario {
         fixture.advanceMillis(10_000);
 
         copyRecords(1);
+    }
+
+    /** The batch arrives just before the broker would close its idle connection. */
+    @ParameterizedTest
+    @CsvSource({"true, PT5S", "true,", "false, PT5S"})
+    void copiesOnceIfNothingRejectsTheDelayedBatchOfAnExpiredId(boolean backfilling, Duration reportedExpiration) {
+        fixture.cluster.setReportedIdExpiration(reportedExpiration);
+        SinkFixture.Worker formerOwner = fixture.startOwner();
+        origin.appendRecord(0, backfilling ? OLD_TIMESTAMP : fixture.simulation.getCurrentTimeMillis(), 10);
+        Runnable deliverBatch = pauseWithBatchInFlight(formerOwner, OLD_TIMESTAMP);
+        fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ZERO);
+        fixture.startOwner();
+        fixture.simulation.advanceTime(Duration.ofMinutes(9));
+        List<Problem> problems = fixture.problems.getProblems();
+
+        fixture.cluster.expireProducers();
+        deliverBatch.run();
+        fixture.simulation.advanceTime(Duration.ofMinutes(15));
+
+        copyRecords(1);
+        assertThat(problems)
+                .singleElement()
+                .extracting(Problem::fix)
+                .asString()
+                .contains("transactional.id.expiration.ms");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10800000, PT5S", "-1, PT5H"})
+    void waitsForTheWholeIdleTimeoutAfterAnExpiredId(long idleTimeoutMs, Duration reportedExpiration) {
+        fixture.cluster.setReportedIdExpiration(reportedExpiration);
+        setIdleTimeout(idleTimeoutMs);
+        Runnable deliverBatch = pauseWithBatchInFlight(fixture.startOwner(), OLD_TIMESTAMP);
+        fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ZERO);
+        fixture.startOwner();
+        fixture.simulation.advanceTime(Duration.ofHours(2));
+        fixture.cluster.expireProducers();
+
+        deliverBatch.run();
+        setIdleTimeout(600_000);
+        fixture.simulation.advanceTime(Duration.ofMinutes(15));
+
+        copyRecords(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PT1M, 600000, PT9M", "PT10M, -1, PT2H"})
+    void rejectsDelayedBatchAfterTheOwnerThatFencedItWasReplaced(
+            Duration producerExpiration, long idleTimeoutMs, Duration pause) {
+        fixture.cluster.setProducerExpiration(producerExpiration);
+        setIdleTimeout(idleTimeoutMs);
+        Runnable deliverBatch = pauseWithBatchInFlight(fixture.startOwner(), OLD_TIMESTAMP);
+        SinkFixture.Worker successor = fixture.startOwner();
+        copyRecords(1);
+        successor.process().kill();
+        fixture.startOwner();
+        fixture.simulation.advanceTime(pause);
+        fixture.cluster.expireProducers();
+        deliverBatch.run();
+
+        copyRecords(1);
+    }
+
+    /** Kafka accepts any batch of a producer that it has no state of. */
+    @Test
+    void rejectsDelayedBatchWhoseFenceExpiredWhileNoWorkerRan() {
+        fixture.cluster.setProducerExpiration(Duration.ofMinutes(1));
+        Runnable deliverBatch = pauseWithBatchInFlight(fixture.startOwner(), OLD_TIMESTAMP);
+        SinkFixture.Worker successor = fixture.startOwner();
+        copyRecords(2);
+        successor.process().kill();
+        fixture.simulation.advanceTime(Duration.ofMinutes(2));
+        fixture.cluster.expireProducers();
+
+        deliverBatch.run();
+        fixture.advanceMillis(1_000);
+
+        expectFailure("delayed-batch-outlasts-fence", "copy of partition 0", fixture::assertCopiesComplete);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotWaitForConnectionsAfterOutagesBeyondTheDefaultExpirations(boolean backfill) {
+        fixture.cluster.setReportedIdExpiration(Duration.ofDays(7));
+        for (int recordCount : List.of(0, 1, 0, 0, 2)) {
+            SinkFixture.Worker owner = fixture.startOwner();
+            for (int index = 0; index < recordCount; index++) {
+                origin.appendRecord(0, backfill ? OLD_TIMESTAMP : fixture.simulation.getCurrentTimeMillis(), 10);
+            }
+            fixture.advanceMillis(13_000);
+
+            fixture.assertCopiesComplete();
+            assertThat(fixture.problems.getProblems()).isEmpty();
+            owner.process().kill();
+            fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ZERO);
+            fixture.cluster.expireProducers();
+        }
+    }
+
+    private void setIdleTimeout(long idleTimeoutMs) {
+        fixture.cluster.setMaxBatchDelay(
+                BrokerTimeouts.fromConfigs(Map.of(BrokerTimeouts.IDLE_TIMEOUT_KEY, idleTimeoutMs))
+                        .maxBatchDelay());
+    }
+
+    private Runnable pauseWithBatchInFlight(SinkFixture.Worker owner, long timestamp) {
+        fixture.advanceMillis(1_000);
+        Runnable deliverBatch = fixture.cluster.delayNextProduceRequest();
+        origin.appendRecord(0, timestamp, 10);
+        fixture.advanceMillis(500);
+        owner.process().pause();
+        return deliverBatch;
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.sitemirror.worker.testing;
 
 import io.sitemirror.worker.kafka.TransactionClient;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.produce.BrokerTimeouts;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
@@ -33,6 +34,8 @@ public final class SimulatedCluster {
     private final ManualScheduler simulation;
     private final Random random;
     private Duration producerExpiration = Duration.ofDays(1);
+    private Duration reportedIdExpiration = Duration.ofDays(7);
+    private Duration maxBatchDelay = Duration.ofMinutes(11);
     private Duration replicationDelay = Duration.ZERO;
     private double faultProbability;
     private boolean leaderEpochsFrozen;
@@ -111,6 +114,19 @@ public final class SimulatedCluster {
 
     public Duration getProducerExpiration() {
         return producerExpiration;
+    }
+
+    /** Sets the {@code transactional.id.expiration.ms} that clients read, or null if it is unreadable. */
+    public void setReportedIdExpiration(Duration expiration) {
+        reportedIdExpiration = expiration;
+    }
+
+    BrokerTimeouts getBrokerTimeouts() {
+        return new BrokerTimeouts(producerExpiration, reportedIdExpiration, maxBatchDelay);
+    }
+
+    public void setMaxBatchDelay(Duration delay) {
+        maxBatchDelay = delay;
     }
 
     public void setProducerExpiration(Duration expiration) {

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.testing;
 
 import io.sitemirror.worker.kafka.produce.AppendListener;
+import io.sitemirror.worker.kafka.produce.BrokerTimeouts;
 import io.sitemirror.worker.kafka.produce.KnownLogEnd;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
@@ -100,7 +101,7 @@ final class SimulatedProduceClient implements ProduceClient {
     }
 
     @Override
-    public long getProducerExpirationMs() {
-        return cluster.getProducerExpiration().toMillis();
+    public BrokerTimeouts getBrokerTimeouts() {
+        return cluster.getBrokerTimeouts();
     }
 }

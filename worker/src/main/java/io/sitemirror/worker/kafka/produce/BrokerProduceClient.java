@@ -5,15 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.TopicMetadata;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -26,12 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link ProduceClient} for real brokers, confined to one event loop. */
 public final class BrokerProduceClient implements ProduceClient {
-    private static final long MAX_PRODUCER_EXPIRATION_MS = Duration.ofDays(1).toMillis();
-
-    /** Assuming too short a time only moves more batches to backfill IDs. */
-    private static final long UNKNOWN_PRODUCER_EXPIRATION_MS =
-            Duration.ofMinutes(1).toMillis();
-
     private static final int[] BULK_CONNECTION_INDEXES =
             ConnectionRange.BULK_PRODUCE.getIndexes().toArray();
 
@@ -43,21 +36,19 @@ public final class BrokerProduceClient implements ProduceClient {
     private int maxConnectionCount = Integer.MAX_VALUE;
     private final TopicMetadata metadata;
     private final ConfigCache minInSyncReplicas;
-    private final ConfigCache producerExpirations;
+    private final ConfigCache brokerConfigs;
     private int metadataVersion;
-    private long producerExpirationMs = UNKNOWN_PRODUCER_EXPIRATION_MS;
+    private BrokerTimeouts timeouts = BrokerTimeouts.fromConfigs(Map.of());
 
     public BrokerProduceClient(KafkaEventLoop eventLoop) {
+
         this.eventLoop = eventLoop;
+
         metadata = eventLoop.getBrokerClient().getMetadata();
         minInSyncReplicas = new ConfigCache(
-                eventLoop, ConfigResource.Type.TOPIC, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, 1, () -> {});
-        producerExpirations = new ConfigCache(
-                eventLoop,
-                ConfigResource.Type.BROKER,
-                "producer.id.expiration.ms",
-                UNKNOWN_PRODUCER_EXPIRATION_MS,
-                this::updateProducerExpiration);
+                eventLoop, ConfigResource.Type.TOPIC, List.of(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG), () -> {});
+        brokerConfigs =
+                new ConfigCache(eventLoop, ConfigResource.Type.BROKER, BrokerTimeouts.KEYS, this::updateTimeouts);
         metadata.addUpdateListener(this::onMetadataUpdate);
     }
 
@@ -86,27 +77,24 @@ public final class BrokerProduceClient implements ProduceClient {
     }
 
     @Override
-    public long getProducerExpirationMs() {
-        return producerExpirationMs;
+    public BrokerTimeouts getBrokerTimeouts() {
+        return timeouts;
     }
 
-    private void updateProducerExpiration() {
-        long expirationMs = Long.MAX_VALUE;
-        for (Node broker : metadata.fetch().nodes()) {
-            // Bootstrap addresses have negative IDs.
-            Long value = broker.id() < 0 ? null : producerExpirations.getValue(broker.idString(), broker.id());
-            if (value != null) {
-                expirationMs = Math.min(expirationMs, value);
-            }
-        }
-        if (expirationMs < Long.MAX_VALUE) {
-            producerExpirationMs = Math.min(expirationMs, MAX_PRODUCER_EXPIRATION_MS);
-        }
+    private void updateTimeouts() {
+        timeouts = metadata.fetch().nodes().stream()
+                // Bootstrap addresses have negative IDs.
+                .filter(broker -> broker.id() >= 0)
+                .map(broker -> brokerConfigs.getValues(broker.idString(), broker.id()))
+                .filter(Objects::nonNull)
+                .map(BrokerTimeouts::fromConfigs)
+                .reduce(BrokerTimeouts::mergeWith)
+                .orElse(timeouts);
     }
 
     private void onMetadataUpdate() {
         metadataVersion++;
-        updateProducerExpiration();
+        updateTimeouts();
         metadataCallbacks.forEach(eventLoop::execute);
         metadataCallbacks.clear();
     }
@@ -168,7 +156,8 @@ public final class BrokerProduceClient implements ProduceClient {
             if (inSyncCount >= state.replicaIds.size()) {
                 return null;
             }
-            Long minimum = minInSyncReplicas.getValue(partition.topic(), state.leaderId.get());
+            Map<String, Long> configs = minInSyncReplicas.getValues(partition.topic(), state.leaderId.get());
+            Long minimum = configs == null ? null : configs.getOrDefault(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, 1L);
             return minimum != null && inSyncCount >= minimum
                     ? null
                     : new NotEnoughReplicasException(

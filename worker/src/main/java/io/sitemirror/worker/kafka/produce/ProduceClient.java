@@ -13,6 +13,6 @@ public interface ProduceClient {
     /** Runs {@code callback} after the next metadata response, which this call requests. */
     void refreshMetadata(Runnable callback);
 
-    /** Returns the brokers' {@code producer.id.expiration.ms}, or one minute while that is unknown. */
-    long getProducerExpirationMs();
+    /** Returns the timeouts that are safe for all brokers that have answered. */
+    BrokerTimeouts getBrokerTimeouts();
 }

@@ -48,7 +48,10 @@ public final class FenceContext {
     }
 
     long getIdRenewalIntervalNanos() {
-        return idRenewalIntervalNanos;
+        Duration expiration = producer.getBrokerTimeouts().transactionalIdExpiration();
+        return expiration == null
+                ? idRenewalIntervalNanos
+                : Math.min(idRenewalIntervalNanos, expiration.toNanos() / RENEWALS_PER_EXPIRATION);
     }
 
     /** Notes that the coordinator has expired a transactional ID within {@code idleNanos}. */

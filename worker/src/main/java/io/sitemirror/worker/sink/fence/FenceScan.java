@@ -310,14 +310,32 @@ public final class FenceScan extends LogScan {
         openCursor(LogPosition.ofOffset(startOffset));
     }
 
+    /** Returns whether a former owner fenced a backfill ID whose markers this session must go on repeating. */
+    private boolean hasExpiringFence() {
+        return !scope.context().producer.getBrokerTimeouts().isProducerStateLongLived()
+                && plan.producerStates().entrySet().stream()
+                        .anyMatch(entry -> entry.getValue().hasMarker()
+                                && entry.getValue().epoch() > 0
+                                && entry.getValue().nextSequence() == 0
+                                && entry.getKey() != primary.producerId()
+                                && writers.stream().noneMatch(writer -> writer.hasProducerId(entry.getKey())));
+    }
+
+    /** After a power loss, the coordinator issues epochs again, and never completes a rejected transaction. */
+    private boolean rejectsMarkerOf(ProducerIdentity producer) {
+        ProducerState state = plan.producerStates().get(producer.producerId());
+        return state != null && state.epoch() > producer.epoch();
+    }
+
     /** Learns the producer IDs of earlier backfill IDs, newest first, until the tail has no unknown one. */
     private void selectBackfillWriters(int epochDistance, List<MarkerWriter> selected, LogChunk lastChunk) {
         if (isCancelled()) {
             return;
         }
-        boolean mayBeDeleted = !tail.isComplete() && epochDistance <= INCOMPLETE_TAIL_EPOCH_DISTANCE;
+        boolean mayLackFence =
+                (!tail.isComplete() || hasExpiringFence()) && epochDistance <= INCOMPLETE_TAIL_EPOCH_DISTANCE;
         if (epochDistance <= Math.min(MAX_EPOCH_DISTANCE, plan.lastPredecessorEpoch() + 1)
-                && (mayBeDeleted || tail.hasUnfencedProducers())) {
+                && (mayLackFence || tail.hasUnfencedProducers())) {
             MarkerWriter writer = scope.session()
                     .getBackfillWriter(primary.producerId(), plan.lastPredecessorEpoch() + 1 - epochDistance);
             writer.awaitIdentity(
@@ -326,7 +344,7 @@ public final class FenceScan extends LogScan {
                         ProducerIdentity identity = writer.getIdentity();
                         // Obtaining epoch 0 here means that no session has it.
                         if (tail.removeUnfencedProducer(identity.producerId())
-                                || (mayBeDeleted && identity.epoch() > 0)) {
+                                || (mayLackFence && identity.epoch() > 0 && !rejectsMarkerOf(identity))) {
                             if (writers.add(writer)) {
                                 selected.add(writer);
                             }

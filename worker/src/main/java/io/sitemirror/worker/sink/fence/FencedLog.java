@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.produce.AppendListener;
+import io.sitemirror.worker.kafka.produce.BrokerTimeouts;
 import io.sitemirror.worker.kafka.produce.KnownLogEnd;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -18,9 +19,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.commons.lang3.ObjectUtils;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
@@ -50,9 +53,6 @@ import org.jspecify.annotations.Nullable;
 public final class FencedLog implements AppendListener {
     /** A predecessor that no marker fences notices the claim in half of this time; the rest is for its last batch. */
     private static final Duration UNFENCED_PREDECESSOR_DELAY = KnownLogEnd.MAX_CHECK_AGE.multipliedBy(2);
-
-    /** Markers are repeated only to make a fence last this long, because each one delays its segment's deletion. */
-    private static final Duration MIN_FENCE_DURATION = Duration.ofMinutes(15);
 
     /** The end of an idle log is looked up at this interval, which finds foreign records and truncations. */
     private static final Duration IDLE_LOOKUP_INTERVAL = Duration.ofSeconds(10);
@@ -175,12 +175,19 @@ public final class FencedLog implements AppendListener {
     /** Appends {@code records}, or does what must precede that and becomes idle without appending them. */
     public void appendRecords(PendingRecords records) {
         long nowNanos = scheduler.getNanoTime();
-        Duration delay =
-                predecessors.fenced() ? Duration.ZERO : UNFENCED_PREDECESSOR_DELAY.minusNanos(nowNanos - fenceNanos);
+
         boolean markerRequired = needsRetentionMarker(records);
         boolean recent = !markerRequired && isRecent(records.getMaxTimestamp());
+        Duration delay =
+                predecessors.fenced() ? Duration.ZERO : getUnfencedDelay(recent).minusNanos(nowNanos - fenceNanos);
         if (delay.toNanos() > 0) {
-            scan = scheduler.schedule(delay, this::verifyLog);
+            if (delay.compareTo(UNFENCED_PREDECESSOR_DELAY) > 0) {
+                problems.setError(new InvalidPidMappingException(
+                        "The former owner's transactional ID has expired, so copying waits %d s until the broker has closed its connections."
+                                .formatted(delay.toSeconds())));
+            }
+            scan = scheduler.schedule(ObjectUtils.min(delay, UNFENCED_PREDECESSOR_DELAY), this::verifyLog);
+
         } else if (unreadEntriesRemoved) {
             scope.restartProducerSession("lost unread entries, which may have been a claim");
         } else if (claimed && needsOwnEpoch(recent)) {
@@ -216,9 +223,10 @@ public final class FencedLog implements AppendListener {
             scan.cancel();
             verifyLog();
         }
+        // Markers are repeated only while a batch can arrive, because each one delays its segment's deletion.
         Duration renewalInterval = getMaxTimestampAge();
         if (nowNanos - renewalNanos >= renewalInterval.toNanos()
-                && nowNanos - fenceNanos < MIN_FENCE_DURATION.toNanos()) {
+                && nowNanos - fenceNanos < getTimeouts().maxBatchDelay().toNanos()) {
             renewalNanos = nowNanos;
             renewals.forEach(Cancellable::cancel);
             Runnable onCommit = () -> scheduler.schedule(MARKER_DELAY, () -> verificationRequired = true);
@@ -447,7 +455,26 @@ public final class FencedLog implements AppendListener {
      * sum is half of the producer expiration; the other half is slack for clock skew and missed markers.
      */
     private Duration getMaxTimestampAge() {
-        return Duration.ofMillis(scope.context().producer.getProducerExpirationMs() / 4);
+        return getTimeouts().producerExpiration().dividedBy(4);
+    }
+
+    private BrokerTimeouts getTimeouts() {
+        return scope.context().producer.getBrokerTimeouts();
+    }
+
+    /** Returns the time from the claim until no batch of an unfenced predecessor can follow the next one. */
+    private Duration getUnfencedDelay(boolean timestampsRecent) {
+        BrokerTimeouts timeouts = getTimeouts();
+        boolean writerUnfenced = predecessors.unfencedWriter() != null;
+        boolean mayBeConnected =
+                timeouts.transactionalIdExpiration() == null ? writerUnfenced : !timeouts.isTransactionalIdLongLived();
+        boolean excludedBySequence = writerUnfenced
+                && predecessors.producerIds().size() == 1
+                && timestampsRecent
+                && timeouts.isProducerStateLongLived();
+        return sequenceShared && mayBeConnected && !excludedBySequence
+                ? UNFENCED_PREDECESSOR_DELAY.plus(timeouts.maxBatchDelay())
+                : UNFENCED_PREDECESSOR_DELAY;
     }
 
     private boolean isRecent(long timestamp) {

@@ -12,6 +12,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -211,6 +212,8 @@ public final class PartitionProblems {
             return "In this site's cluster, grant the worker Read and Write on the topic, and Write on transactional IDs with the prefix __sitemirror.";
         } else if (cause instanceof OffsetOutOfRangeException) {
             return "Save the records that the origin no longer has, and then delete the copy so that it is rebuilt.";
+        } else if (cause instanceof InvalidPidMappingException) {
+            return "Set the brokers' transactional.id.expiration.ms to at least five times connections.max.idle.ms, which must not be negative, and grant the workers DescribeConfigs on the cluster.";
         } else if (cause instanceof KafkaStorageException) {
             return "Free or replace the disk of the partition's leader.";
         } else if (cause instanceof ConcurrentTransactionsException) {

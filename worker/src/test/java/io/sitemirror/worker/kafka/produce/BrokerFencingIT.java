@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.produce;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.worker.kafka.BrokerTransactionClient;
@@ -16,6 +17,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicIdPartition;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 class BrokerFencingIT extends FencingContract {
     private final EmbeddedKafka kafka = EmbeddedKafka.getShared();
@@ -41,6 +43,22 @@ class BrokerFencingIT extends FencingContract {
                             eventLoop)
                     .get();
         }
+    }
+
+    @Test
+    void readsTheBrokersTimeouts() {
+        ProduceClient client = CompletableFuture.supplyAsync(() -> new BrokerProduceClient(eventLoop), eventLoop)
+                .join();
+        BrokerTimeouts expected = new BrokerTimeouts(Duration.ofDays(1), Duration.ofDays(7), Duration.ofSeconds(665));
+        eventLoop.execute(() -> client.refreshMetadata(() -> {}));
+
+        waitUntil(() -> CompletableFuture.supplyAsync(client::getBrokerTimeouts, eventLoop)
+                .join()
+                .equals(expected));
+
+        assertThat(expected)
+                .matches(BrokerTimeouts::isProducerStateLongLived)
+                .matches(BrokerTimeouts::isTransactionalIdLongLived);
     }
 
     @Override
