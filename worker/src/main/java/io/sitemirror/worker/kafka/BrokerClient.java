@@ -83,7 +83,12 @@ public final class BrokerClient {
         LogContext logContext = new LogContext();
         requestTimeoutMs = config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
         metadata = new TopicMetadata(logContext);
-        Selector selector = new BrokerSelector(config, metrics, time, buffers, logContext);
+        Selector selector = new BrokerSelector(
+                config,
+                metrics,
+                time,
+                new ResponseMemoryPool(buffers, ResponseMemoryPool.DEFAULT_MAX_BYTES),
+                logContext);
         router = new ConnectionRouter(selector, this::failQueuedRequests);
         client = NetworkClients.createClient(config, metadata, selector, router, time, resolver, logContext);
         metadata.addUpdateListener(() -> {

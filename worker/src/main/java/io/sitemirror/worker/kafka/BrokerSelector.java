@@ -27,8 +27,10 @@ final class BrokerSelector extends Selector {
     private static final int ERROR_CODE_INDEX = Integer.BYTES;
 
     private final Set<String> newConnectionIds = new HashSet<>();
+    private final ResponseMemoryPool buffers;
 
-    BrokerSelector(AbstractConfig config, Metrics metrics, Time time, BufferRecycler buffers, LogContext logContext) {
+    BrokerSelector(
+            AbstractConfig config, Metrics metrics, Time time, ResponseMemoryPool buffers, LogContext logContext) {
         super(
                 NetworkReceive.UNLIMITED,
                 config.getLong(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG),
@@ -42,6 +44,7 @@ final class BrokerSelector extends Selector {
                 ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
                 buffers,
                 logContext);
+        this.buffers = buffers;
     }
 
     @Override
@@ -50,6 +53,7 @@ final class BrokerSelector extends Selector {
         newConnectionIds.addAll(connected());
         for (NetworkReceive receive : completedReceives()) {
             ByteBuffer payload = receive.payload();
+            buffers.completeResponse(payload);
             if (newConnectionIds.remove(receive.source())
                     && payload.limit() >= ERROR_CODE_INDEX + Short.BYTES
                     && payload.getShort(ERROR_CODE_INDEX) == Errors.REBOOTSTRAP_REQUIRED.code()) {
