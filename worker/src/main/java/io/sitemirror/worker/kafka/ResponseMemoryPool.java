@@ -2,7 +2,6 @@ package io.sitemirror.worker.kafka;
 
 import java.nio.ByteBuffer;
 import java.util.IdentityHashMap;
-
 import org.apache.kafka.common.memory.MemoryPool;
 import org.jspecify.annotations.Nullable;
 

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -23,6 +24,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -32,6 +34,9 @@ import org.apache.kafka.common.errors.UnstableOffsetCommitException;
 final class BrokerTargetCluster implements TargetCluster {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+    /** How far an origin's timestamp can be ahead of the time at which a target appended the record. */
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
 
     private record CachedProgress(Map<TopicPartition, LogOffsets> offsets, StoredProgress progress) {}
 
@@ -95,6 +100,28 @@ final class BrokerTargetCluster implements TargetCluster {
     @Override
     public boolean containsForeignRecords(String topic, int partitionCount) {
         return topics.inspectContent(topic, partitionCount).foreign();
+    }
+
+    @Override
+    public Map<Integer, Long> findMaxTimestamps(String topic, Set<Integer> partitionIndexes) {
+        Map<String, String> configs = topics.describeConfigs(List.of(topic), (name, failure) -> {
+                    throw failure;
+                })
+                .getOrDefault(topic, Map.of());
+        long marginMs = "LogAppendTime".equals(configs.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG))
+                ? MAX_CLOCK_SKEW.toMillis()
+                : 0;
+        Map<Integer, Long> timestamps = new HashMap<>();
+        getResult(admin.listOffsets(
+                                partitionIndexes.stream()
+                                        .collect(Collectors.toMap(
+                                                index -> new TopicPartition(topic, index),
+                                                index -> OffsetSpec.maxTimestamp())),
+                                new ListOffsetsOptions().timeoutMs((int) TIMEOUT.toMillis()))
+                        .all())
+                .forEach((partition, result) -> timestamps.put(
+                        partition.partition(), result.timestamp() < 0 ? -1 : result.timestamp() + marginMs));
+        return timestamps;
     }
 
     private List<TopicPartition> listPartitions(String topic) {

@@ -101,8 +101,15 @@ public final class MirrorMakerAdopter implements CopyAdopter {
         // A topic that starts with origin headers is SiteMirror's own copy, to which the progress does not apply.
         return logs.stream().allMatch(LogOffsets::isEmpty)
                         || cluster.containsForeignRecords(candidate.name(), logs.size())
-                ? new Adopted(Map.copyOf(prefixes))
+                ? new Adopted(addMaxTimestamps(candidate.name(), prefixes))
                 : null;
+    }
+
+    private Map<Integer, AdoptedPrefix> addMaxTimestamps(String name, Map<Integer, AdoptedPrefix> prefixes) {
+        Map<Integer, Long> timestamps = cluster.findMaxTimestamps(name, prefixes.keySet());
+        prefixes.replaceAll((index, prefix) ->
+                new AdoptedPrefix(prefix.copyEndOffset(), prefix.originEnd(), timestamps.getOrDefault(index, -1L)));
+        return Map.copyOf(prefixes);
     }
 
     /** Records the log ends, and returns whether they had been unchanged for long enough at {@code startNanos}. */

@@ -2,6 +2,7 @@ package io.sitemirror.worker.migration;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
 /** The blocking reads that an adoption needs from the local cluster. */
@@ -27,4 +28,7 @@ interface TargetCluster {
 
     /** Returns whether the first record of any partition lacks the origin header. */
     boolean containsForeignRecords(String topic, int partitionCount);
+
+    /** Returns, by partition index, a timestamp that none of its records exceeded at the origin, or -1 if it is empty. */
+    Map<Integer, Long> findMaxTimestamps(String topic, Set<Integer> partitionIndexes);
 }

@@ -9,6 +9,7 @@ import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.sink.divergence.AdoptionProbe;
 import io.sitemirror.worker.sink.divergence.Divergence;
 import io.sitemirror.worker.sink.divergence.DivergenceResolver;
 import io.sitemirror.worker.sink.divergence.SearchScope;
@@ -56,6 +57,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         BUSY,
         /** Waiting for the {@link DivergenceResolver}. */
         SEARCHING,
+        /** Waiting for the {@link AdoptionProbe}. */
+        PROBING,
         /** Waiting until a backoff has elapsed and the partition is writable. */
         BACKING_OFF
     }
@@ -91,6 +94,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private long acknowledgedEndOffset;
     private long copyEndOffset;
     private long misplacedOffset = -1;
+    private boolean adoptionProbed;
 
     PartitionWriter(
             SinkContext context,
@@ -151,6 +155,10 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     void updateSettings(CopySettings newSettings) {
         if (settings.topic().maxMessageBytes() != newSettings.topic().maxMessageBytes()) {
             batchSizeLimit = MAX_BATCH_SIZE;
+        }
+        if (state == State.PROBING && !settings.equals(newSettings)) {
+            operation.cancel();
+            state = State.IDLE;
         }
         settings = newSettings;
         if (!isEnabled() || !queue.isSubscribedTo(settings.topic().origin().topicId())) {
@@ -355,17 +363,50 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 : null;
     }
 
+    private SearchScope createSearchScope() {
+        return new SearchScope(
+                context.scheduler(),
+                context.reader(),
+                partition,
+                getOpenCopy().recorder(),
+                context.feed(),
+                queue.getOrigin(),
+                problems::setError);
+    }
+
+    /** Returns the adopted prefix if copying is about to continue at its unconfirmed end. */
+    private @Nullable AdoptedPrefix findPrefixToProbe() {
+        AdoptedPrefix prefix =
+                adoptionProbed ? null : settings.topic().adoptedPrefixes().get(partition.partition());
+        return prefix != null
+                        && prefix.maxTimestamp() >= 0
+                        && isEnabled()
+                        && prefix.originEnd()
+                                .topicId()
+                                .equals(settings.topic().origin().topicId())
+                        && prefix.originEnd().equals(queue.getPosition())
+                ? prefix
+                : null;
+    }
+
+    private void probeAdoption(AdoptedPrefix prefix) {
+        state = State.PROBING;
+        operation = new AdoptionProbe(createSearchScope(), prefix, start -> {
+            state = State.IDLE;
+            adoptionProbed = start.isEmpty();
+            if (start.isPresent()) {
+                problems.reportObsoleteAdoption(prefix.originEnd().offset());
+                queue.resolveDivergence(start.get(), null, 0, 0);
+            } else {
+                continueCopying();
+            }
+        });
+    }
+
     private void searchCommonHistory(Divergence divergence) {
         state = State.SEARCHING;
         DivergenceResolver resolver = new DivergenceResolver(
-                new SearchScope(
-                        context.scheduler(),
-                        context.reader(),
-                        partition,
-                        getOpenCopy().recorder(),
-                        context.feed(),
-                        queue.getOrigin(),
-                        problems::setError),
+                createSearchScope(),
                 queue,
                 new DivergenceResolver.Copy(
                         getAdoptedEndOffset(),
@@ -390,6 +431,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     private void continueCopying() {
         OpenCopy current = getOpenCopy();
+        AdoptedPrefix prefix = findPrefixToProbe();
         Divergence divergence = findDivergenceToResolve();
         if (current.log().needsVerification()) {
             state = State.BUSY;
@@ -400,6 +442,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             appendScheduler.scheduleAppend(this::appendBatch, appender.getLeaderId(), queue.getSize());
         } else if (divergence != null) {
             searchCommonHistory(divergence);
+        } else if (prefix != null) {
+            probeAdoption(prefix);
         } else {
             state = State.IDLE;
             if (isEnabled() && !appendScheduler.isCopyingDeferred()) {

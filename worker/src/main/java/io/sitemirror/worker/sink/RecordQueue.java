@@ -190,6 +190,12 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         return unresolvedDivergence;
     }
 
+    /** Returns the position after the entries. */
+    @Nullable
+    OriginPosition getPosition() {
+        return entries.isEmpty() ? position : receivedPosition;
+    }
+
     OriginPartition getOrigin() {
         return origin;
     }

@@ -8,8 +8,13 @@ import io.sitemirror.client.OriginPosition;
  *
  * @param copyEndOffset the local offset after it
  * @param originEnd the origin position up to which it is complete
+ * @param maxTimestamp no record of it had a later timestamp at the origin; -1 if that is unknown
  */
-public record AdoptedPrefix(long copyEndOffset, OriginPosition originEnd) {
+public record AdoptedPrefix(long copyEndOffset, OriginPosition originEnd, long maxTimestamp) {
+    public AdoptedPrefix(long copyEndOffset, OriginPosition originEnd) {
+        this(copyEndOffset, originEnd, -1);
+    }
+
     /** Returns a position before all of the prefix's records. */
     public OriginPosition getOriginStart() {
         return new OriginPosition(originEnd.topicId(), OriginPosition.UNKNOWN_EPOCH, 0);

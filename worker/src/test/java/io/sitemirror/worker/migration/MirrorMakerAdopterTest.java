@@ -12,6 +12,7 @@ import io.sitemirror.worker.topic.reconcile.CopyAdopter.Decision;
 import io.sitemirror.worker.topic.reconcile.CopyAdopter.Deferred;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class MirrorMakerAdopterTest implements TargetCluster {
     private static final OriginTopic ORDERS = new OriginTopic("north", "orders", Uuid.ONE_UUID, 2, Map.of());
     private static final Decision ADOPTED =
-            new Adopted(Map.of(0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100))));
+            new Adopted(Map.of(0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 5_000)));
 
     private final LogOffsets[] logs = {new LogOffsets(0, 10, 10), new LogOffsets(0, 0, 0)};
     private final StoredProgress progress = new StoredProgress("north");
@@ -113,6 +114,11 @@ class MirrorMakerAdopterTest implements TargetCluster {
     public Map<TopicPartition, LogOffsets> listOffsets(List<TopicPartition> partitions) {
         return partitions.stream()
                 .collect(Collectors.toMap(partition -> partition, partition -> logs[partition.partition()]));
+    }
+
+    @Override
+    public Map<Integer, Long> findMaxTimestamps(String topic, Set<Integer> partitionIndexes) {
+        return Map.of(0, 5_000L);
     }
 
     @Override

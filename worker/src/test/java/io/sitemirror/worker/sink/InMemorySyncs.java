@@ -52,6 +52,11 @@ final class InMemorySyncs {
         return leaderEpochs.computeIfAbsent(partition, unused -> new ConcurrentSkipListMap<>());
     }
 
+    /** Makes a copy without origin headers resume at {@code position}. */
+    void storeProgress(TopicIdPartition partition, OriginPosition position) {
+        progress.put(partition, new Progress(0, position, false));
+    }
+
     void discardProgress() {
         leaderEpochs.clear();
         progress.clear();

@@ -150,6 +150,14 @@ public final class PartitionProblems {
                 "None is needed. Only copies hold the previous topic's records, so deleting this one destroys them.");
     }
 
+    public void reportObsoleteAdoption(long originEndOffset) {
+        reportIncident(
+                ORIGIN_RECREATED,
+                "MirrorMaker 2's progress is origin offset %d, but the origin has an earlier record that is newer than all adopted ones. The topic was recreated, so all its records follow in the same copy."
+                        .formatted(originEndOffset),
+                "None is needed. Only copies hold the previous topic's records, so deleting this one destroys them.");
+    }
+
     public void reportCopyTruncated(long firstOffset, long endOffset) {
         registry.countLostOffsets(COPY_TRUNCATED, Math.max(0, endOffset - firstOffset));
         reportIncident(

@@ -150,7 +150,8 @@ final class CatalogCodec {
                         .addPrefixesBuilder()
                         .setPartition(index)
                         .setCopyEndOffset(prefix.copyEndOffset())
-                        .setOriginEndOffset(prefix.originEnd().offset()));
+                        .setOriginEndOffset(prefix.originEnd().offset())
+                        .setMaxTimestamp(prefix.maxTimestamp()));
         return message.build();
     }
 
@@ -160,7 +161,12 @@ final class CatalogCodec {
         for (CatalogRecord.Adoption.Prefix prefix : message.getPrefixesList()) {
             OriginPosition originEnd =
                     new OriginPosition(originTopicId, OriginPosition.UNKNOWN_EPOCH, prefix.getOriginEndOffset());
-            prefixes.put(prefix.getPartition(), new AdoptedPrefix(prefix.getCopyEndOffset(), originEnd));
+            prefixes.put(
+                    prefix.getPartition(),
+                    new AdoptedPrefix(
+                            prefix.getCopyEndOffset(),
+                            originEnd,
+                            prefix.hasMaxTimestamp() ? prefix.getMaxTimestamp() : -1));
         }
         return new Adoption(message.getName(), TopicIds.fromProto(message.getTopicId()), Map.copyOf(prefixes));
     }

@@ -1,0 +1,37 @@
+package io.sitemirror.worker.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.TestTopics;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+
+class BrokerTargetClusterIT {
+    @Test
+    void findsTheLargestTimestampOfEachPartition() throws Exception {
+        EmbeddedKafka kafka = EmbeddedKafka.getShared();
+        String topic = "north.adopted-timestamps";
+        long nowMs = System.currentTimeMillis();
+        try (Admin admin = kafka.createAdmin();
+                KafkaProducer<String, String> producer = new KafkaProducer<>(
+                        kafka.getClientProperties(), new StringSerializer(), new StringSerializer())) {
+            TestTopics.createTopic(admin, topic, 2);
+            for (long timestamp : List.of(nowMs - 2, nowMs, nowMs - 1)) {
+                producer.send(new ProducerRecord<>(topic, 0, timestamp, "key", "value"))
+                        .get();
+            }
+
+            assertThat(new BrokerTargetCluster(admin, new KafkaClients(kafka.getClientProperties()))
+                            .findMaxTimestamps(topic, Set.of(0, 1)))
+                    .isEqualTo(Map.of(0, nowMs, 1, -1L));
+        }
+    }
+}
