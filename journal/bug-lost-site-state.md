@@ -10,6 +10,10 @@ another repeated 1,000. A rebuilt site's seed replaced its own former commit.
 **Fix.** A site never reuses a run, goes back within one, or forgets a rewind. `Checkpoint.recoverFrom` restores these invariants. The receiver applies it to each checkpoint and
 returns the result if it differs, and the source applies it to the returned one (`CheckpointRecovery`). No format changes.
 
+A site may also have exported nothing that it can get back: the group had only started on a translation. The simulation showed two results once its exemption for state loss was removed.
+The running group adopted that offset with an empty lineage, which was a false conflict. And its commits lacked the translated rewind. Such a translation now waits for the first import,
+and takes the lineage of the checkpoint that translates to exactly its offset.
+
 | Rejected on paper | Reason |
 |---|---|
 | Withhold exports until all sites have returned theirs | A first start looks the same, and two starting sites would wait for each other. It misses a restore, whose state is consistent. |
@@ -17,7 +21,8 @@ returns the result if it differs, and the source applies it to the returned one 
 | A new run takes the returned start ID | It hides the conflict with a consumer that starts at `latest` in a rebuilt site |
 | A restored origin takes the returned offset | An offline backup reuses leader epochs, so the offset can pass new records |
 
-**Tests.** `StateLossTest`; 9 of its 10 cases failed before.
+**Tests.** `StateLossTest`; 11 of its 14 cases were seen to fail before.
 
 **What remains.** A consumer that commits at a restored site before the return continues from the restored offset, even if a lost rewind was below it.
+If a site's commits are compacted too and the group has moved on, the last one looks like an independent start, and is reported as a conflict.
 A restored origin keeps its own offset, and repeats what the group had left unread at the backup.

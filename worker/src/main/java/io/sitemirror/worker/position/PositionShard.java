@@ -405,6 +405,9 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
             committer.cancelPreparation();
             return;
         }
+        if (hasImportedAllSites()) {
+            state.recovery.finishFirstImport();
+        }
         sweep.runStep(refreshInterval);
         boolean restarted =
                 Math.abs(scheduler.getCurrentTimeMillis() - progress.getRestartTimeMs()) < RESTART_WINDOW_MS;

@@ -36,6 +36,7 @@ final class GroupChecker {
     /** The logs in which the workers have had the time to give the group an offset. */
     private final Set<NumberedLog> logsWithDueOffset = new HashSet<>();
 
+    private final Set<CopyingSite> compactedSites = new HashSet<>();
     private final SimulatedGroup group;
     private final CopyingMesh mesh;
     private final FaultInjector faults;
@@ -120,6 +121,7 @@ final class GroupChecker {
 
     /** Records that the workers of {@code site} can no longer tell whether its last commits followed a rewind. */
     void recordCompaction(CopyingSite site) {
+        compactedSites.add(site);
         site.getLogs().forEach((partition, log) -> {
             if (getHistory(partition).hasCommitAt(site.name)) {
                 getHistory(partition).addPossibleRewind(site.name);
@@ -132,13 +134,9 @@ final class GroupChecker {
         });
     }
 
-    /** Losing acknowledged state may cause repeats and conflicts, but no skip and no lost rewind. */
+    /** Without stored state, the last of a site's compacted commits looks like the first of an independent consumer. */
     void recordStateLoss(CopyingSite site) {
-        permitConflict();
-        for (PartitionHistory history : histories.values()) {
-            history.addPossibleRewind(site.name);
-            history.addCommit(site.name, 0, mesh.simulation.getNanoTime());
-        }
+        conflictPermitted |= compactedSites.contains(site);
     }
 
     /** Records that a copy is about to be deleted. A commit that no worker has converted by then has no meaning. */

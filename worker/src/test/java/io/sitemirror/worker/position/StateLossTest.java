@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,6 +120,51 @@ class StateLossTest extends CommitScenario {
         mesh.advanceSeconds(15);
 
         assertPositions(800, 800, 800);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupThatStartedOnATranslatedRewindContinuesItAfterTheLossOfTheState(boolean commitsFirst) {
+        commitAndWait(north, 20);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(2);
+
+        deleteState(east, false);
+        mesh.advanceSeconds(commitsFirst ? 0 : 10);
+        commitAndWait(east, 800);
+        mesh.advanceSeconds(10);
+
+        assertPositions(800, 800, 800);
+        mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
+    }
+
+    @Test
+    void takeoverAfterACopysDeletionLowersNoOtherSite() {
+        commitAndBackUp(east, 200);
+        commitAndWait(east, 900);
+
+        east.killWorkers();
+        east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
+        TopicCatalog catalog = east.catalog.get();
+        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
+        copies.compute(
+                "north.orders", (name, copy) -> new RemoteTopic(copy.origin(), name, new Uuid(2, 2), 1, 1 << 20, true));
+        east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
+        east.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertPositions(900, 900, 900);
+    }
+
+    @Test
+    void expiryOfARestoredOffsetLowersNoOtherSite() {
+        Backup backup = commitAndBackUp(east, 200);
+        commitAndWait(east, 900);
+
+        restoreBackup(backup, () -> east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null), 15);
+
+        assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(900);
+        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(900);
     }
 
     @Test

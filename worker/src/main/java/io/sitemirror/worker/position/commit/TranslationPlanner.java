@@ -199,6 +199,9 @@ public final class TranslationPlanner {
         if (position.isRemovalPending()) {
             state.confirmTopic(position, offsets);
         }
+        if (state.recovery.isUnconfirmed(position) && state.getScope().includesPartition(position.partition)) {
+            state.recovery.confirmTranslation(position, checkpoint -> selector.findLocalPosition(position, checkpoint));
+        }
         MergeResult merge = position.mergeVersions();
         boolean isAbsent = position.getCommittedOffset() == PositionState.NO_OFFSET;
         if (hasLostSource(position, merge) && !isAbsent && activity.isOffsetInUse(position)) {
@@ -247,7 +250,8 @@ public final class TranslationPlanner {
 
     /** Returns whether the translated commit is retired. A seed may have replaced it before that was exported. */
     private boolean hasLostSource(PositionState position, MergeResult merge) {
-        return merge.getKind() == CheckpointVersion.Kind.RETIRED
+        return (merge.getKind() == CheckpointVersion.Kind.RETIRED
+                        && (position.hasCheckpoints() || !state.recovery.isUnconfirmed(position)))
                 || (merge.getKind() == CheckpointVersion.Kind.SEED && position.hasExactTranslation());
     }
 

@@ -179,8 +179,9 @@ public record CheckpointVersion(
      */
     CheckpointVersion continueVersion(CheckpointVersion former, boolean samePosition) {
         boolean hasRewinds = lineage.includes(former.lineage);
-        boolean sameStart =
-                getRun() == former.getRun() || (samePosition && !(hasRewinds && runs.includes(former.runs)));
+        boolean sameStart = lineage.startId() == 0
+                || getRun() == former.getRun()
+                || (samePosition && !(hasRewinds && runs.includes(former.runs)));
         long startId = sameStart ? former.lineage.startId() : lineage.startId();
         if (hasRewinds && startId == lineage.startId()) {
             return this;

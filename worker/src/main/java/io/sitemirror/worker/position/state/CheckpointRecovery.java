@@ -1,9 +1,14 @@
 package io.sitemirror.worker.position.state;
 
+import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.Lineage;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +22,11 @@ public final class CheckpointRecovery {
     /** This site's returned checkpoints that wait for the conversion of a commit. */
     private final Map<PositionState, Checkpoint> returnedCheckpoints = new HashMap<>();
 
+    /** The replayed translations whose checkpoints the stored state lacked, so that their lineage is unknown. */
+    private final Map<PositionState, Long> unconfirmedOffsets = new LinkedHashMap<>();
+
     private final ShardState state;
+    private boolean firstImportFinished;
 
     CheckpointRecovery(ShardState state) {
         this.state = state;
@@ -52,6 +61,83 @@ public final class CheckpointRecovery {
         }
     }
 
+    /** Records that every other site has sent its checkpoints. A later rewind to an unconfirmed offset is a new one. */
+    public void finishFirstImport() {
+        if (!firstImportFinished) {
+            firstImportFinished = true;
+            unconfirmedOffsets.keySet().forEach(state::requestEvaluation);
+        }
+    }
+
+    /** Returns whether the source of the position's last translation may still be found. */
+    public boolean isUnconfirmed(PositionState position) {
+        return !unconfirmedOffsets.isEmpty() && unconfirmedOffsets.containsKey(position);
+    }
+
+    /** Gives an unconfirmed translation, and the commits that continue it, the lineage of the checkpoint that has its offset. */
+    public void confirmTranslation(PositionState position, Function<Checkpoint, @Nullable LocalPosition> translator) {
+        if (!isUnconfirmed(position) || position.getUnconvertedCommit() != null) {
+            return;
+        }
+        boolean finished = firstImportFinished;
+        for (Checkpoint checkpoint : position.getCheckpoints()) {
+            if (checkpoint.getSite().equals(state.getScope().site())) {
+                continue;
+            }
+            LocalPosition local = translator.apply(checkpoint);
+            if (local == null) {
+                state.suspendPosition(position);
+                finished = false;
+            } else if (local.kind() == LocalPosition.Kind.EXACT
+                    && Long.valueOf(local.offset()).equals(unconfirmedOffsets.get(position))) {
+                continueLineage(position, checkpoint.version().lineage());
+            }
+        }
+        if (finished) {
+            unconfirmedOffsets.remove(position);
+        }
+    }
+
+    /** Adds {@code remote} to the lineage of the committed offset, which is known to continue it. */
+    void continueLineage(PositionState position, Lineage remote) {
+        Lineage local = Objects.requireNonNullElse(position.getLineage(), Lineage.ROOT);
+        Lineage lineage = local.join(remote);
+        Checkpoint own = position.hasOwnCommit()
+                ? position.findCheckpoint(state.getScope().site())
+                : null;
+        if (lineage.equals(local) || (own != null && own.version().declaresConflict())) {
+            return;
+        }
+        state.setLineage(position, lineage);
+        if (own != null) {
+            CheckpointVersion version = CheckpointVersion.startRun(
+                    position.getVersions(), own.getSite(), lineage, state.getCurrentTimeMillis());
+            state.setLocalCheckpoint(
+                    position,
+                    own.withVersion(state.internVersion(
+                            version.withDetails(own.version().details()))));
+        }
+    }
+
+    /** Records that a translation was read or loaded. */
+    void recordTranslation(PositionState position) {
+        if (position.hasOutdatedCheckpoints()
+                && (position.isRewindCheckpointLost()
+                        || !position.hasCheckpoints()
+                        || position.lacksRewind(CheckpointVersion.joinLineages(position.getVersions())))) {
+            unconfirmedOffsets.put(position, position.getCommittedOffset());
+        } else {
+            discardTranslation(position);
+        }
+        resumeRecovery(position);
+    }
+
+    void discardTranslation(PositionState position) {
+        if (!unconfirmedOffsets.isEmpty()) {
+            unconfirmedOffsets.remove(position);
+        }
+    }
+
     /** Returns {@code received} with what its site has lost, and queues that for the return. */
     Checkpoint recoverRemoteCheckpoint(PositionState position, Checkpoint received, @Nullable Checkpoint previous) {
         Checkpoint recovered = received.recoverFrom(previous);
@@ -73,6 +159,7 @@ public final class CheckpointRecovery {
     }
 
     void removePosition(PositionState position) {
+        discardTranslation(position);
         outdatedSites.remove(position);
         returnedCheckpoints.remove(position);
     }

@@ -200,6 +200,9 @@ public final class ShardState {
             position.group.addRestoredTopic(position.partition.topic());
         }
         activeSites.recordRestoredPosition(position);
+        if (position.isImported()) {
+            recovery.recordTranslation(position);
+        }
         if (position.getCommittedOffset() == PositionState.NO_OFFSET || position.getUnconvertedCommit() != null) {
             requestTopicCheck(position);
         }
@@ -350,7 +353,7 @@ public final class ShardState {
                             local.version().withKind(local.version().kind(), true))));
         }
         storeCommittedOffset(position, commit.offset(), commit.metadata(), true);
-        recovery.resumeRecovery(position);
+        recovery.recordTranslation(position);
     }
 
     /** Records that the committed offset is the result of merging checkpoints whose join is {@code lineage}. */
@@ -399,6 +402,7 @@ public final class ShardState {
     /** Applies the expiry or deletion of the committed offset, which {@link #confirmTopic} completes. */
     public void applyRemoval(PositionState position) {
         position.group.clearFormerSubscription();
+        recovery.discardTranslation(position);
         position.setRemovalPending(position.isRemovalPending()
                 || position.hasOwnCommit()
                 || (position.isImported() && findFinalCheckpoint(position) != null)
