@@ -136,6 +136,7 @@ final class Worker {
                 internalTopics,
                 offsetSyncs::createTranslator));
         sink.deferCopyingWhile(checkpoints::isImportPending);
+        sink.holdCopiesWhile(checkpoints::isRefillHeld);
         sink.throttleBacklogWhile(checkpoints::arePositionsBehind);
         SourceService source = register(SourceService.start(
                 site, config, clients, dataTransport, catalog, problems, checkpoints::arePositionsBehind));

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.link;
 
+import io.sitemirror.worker.runtime.Scheduler;
+import java.util.concurrent.TimeoutException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -54,12 +56,26 @@ public final class Requests {
     /** Sends {@code request} to one worker. The future fails if no response arrives within {@code timeout}. */
     public static CompletableFuture<byte[]> send(
             Transport transport, String site, HostPort address, Service service, byte[] request, Duration timeout) {
+        Executor executor = task -> GlobalEventExecutor.INSTANCE.execute(FaultHandler.guardTask(task));
+        return sendOn(executor, transport, site, address, service, request)
+                .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Like the other {@code send}, but uses only the thread and the clock of {@code scheduler}. */
+    public static CompletableFuture<byte[]> send(
+            Scheduler scheduler, Transport transport, String site, HostPort address, Service service, byte[] request, Duration timeout) {
+        CompletableFuture<byte[]> response = sendOn(scheduler, transport, site, address, service, request);
+        scheduler.schedule(timeout, () -> response.completeExceptionally(new TimeoutException()));
+        return response;
+    }
+
+    private static CompletableFuture<byte[]> sendOn(
+            Executor executor, Transport transport, String site, HostPort address, Service service, byte[] request) {
         CompletableFuture<byte[]> response = new CompletableFuture<>();
         if (request.length > Connection.MAX_MESSAGE_SIZE) {
             return CompletableFuture.failedFuture(new IOException(
                     "The request has " + request.length + " bytes, above the limit of " + Connection.MAX_MESSAGE_SIZE));
         }
-        Executor executor = task -> GlobalEventExecutor.INSTANCE.execute(FaultHandler.guardTask(task));
         executor.execute(() -> {
             Connection connection = transport.connect(site, address, service, executor, new ConnectionHandler() {
                 @Override
@@ -75,6 +91,6 @@ public final class Requests {
             connection.send(Unpooled.wrappedBuffer(request));
             response.whenCompleteAsync((result, failure) -> connection.close(), executor);
         });
-        return response.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        return response;
     }
 }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
@@ -125,6 +126,12 @@ public final class CheckpointService implements AutoCloseable {
     public boolean arePositionsBehind() {
         PositionMirror current = mirror;
         return current != null && current.arePositionsBehind();
+    }
+
+    /** Returns whether {@code copy} replaces a deleted one, and must stay empty for now. Thread-safe. */
+    public boolean isRefillHeld(RemoteTopic copy) {
+        PositionMirror current = mirror;
+        return current != null && current.refillGate.isHeld(copy);
     }
 
     @Override

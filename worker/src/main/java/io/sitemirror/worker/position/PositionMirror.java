@@ -63,6 +63,8 @@ final class PositionMirror {
         }
     }
 
+    final RefillGate refillGate;
+
     private final Map<String, Source> sources = new TreeMap<>();
     private final List<ExportSession> exports = new ArrayList<>();
     private final Set<TopicPartition> changedPartitions = PartitionMaps.createSet();
@@ -106,6 +108,7 @@ final class PositionMirror {
                 this::requestTick,
                 this::countTranslation);
         server = new PositionsServer(site, this, context, transport, config, catalog);
+        refillGate = new RefillGate(scheduler, context.problems(), server::queryLocalOwners);
         context.offsets()
                 .setChangeListener((partition, invalidated) ->
                         (invalidated ? invalidatedPartitions : changedPartitions).add(partition));
@@ -171,6 +174,7 @@ final class PositionMirror {
         MirrorConfig currentConfig = config.get();
         TopicCatalog currentCatalog = catalog.get();
         catalogLoaded |= currentCatalog.loaded();
+        refillGate.applyCatalog(currentCatalog);
         supervisor.setScope(MirrorScope.of(site, currentConfig, currentCatalog));
         sources.forEach((name, source) -> {
             if (!currentConfig.sites().containsKey(name)) {
@@ -216,6 +220,7 @@ final class PositionMirror {
         changedPartitions.clear();
         invalidatedPartitions.clear();
         supervisor.runTick(refreshInterval);
+        refillGate.runTick();
         exports.removeIf(ExportSession::isClosed);
         for (PositionShard shard : shards) {
             List<PositionState> changedPositions = shard.takePositionsToExport();

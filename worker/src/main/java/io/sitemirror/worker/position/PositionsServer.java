@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import java.util.function.BiFunction;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.WorkerInfo;
@@ -65,6 +66,9 @@ final class PositionsServer implements Requests.Handler {
             return CompletableFuture.completedFuture(encodeError(
                     "This worker belongs to site " + site + ", but the command's certificate names " + peerSite + "."));
         }
+        if (request.getRecreatedCopiesCount() > 0 && peerSite.equals(site)) {
+            return CompletableFuture.completedFuture(encodeResponse(describeRefills(request)));
+        }
         try {
             Predicate<String> selector =
                     request.hasGroup() ? request.getGroup()::equals : new GroupSelector(request.getGroupPattern());
@@ -75,6 +79,15 @@ final class PositionsServer implements Requests.Handler {
         } catch (PatternSyntaxException e) {
             return CompletableFuture.completedFuture(encodeError("Invalid group pattern: " + e.getDescription()));
         }
+    }
+
+    private PositionsResponse describeRefills(PositionsRequest request) {
+        PositionsResponse.Builder response = PositionsResponse.newBuilder();
+        for (PositionShard shard : mirror.getRunningShards()) {
+            new RefillInspector(shard, context.offsets(), context.scheduler().getNanoTime())
+                    .describeGroups(request.getRecreatedCopiesMap(), response);
+        }
+        return response.build();
     }
 
     private PositionsResponse describeGroups(String peerSite, PositionsRequest request, Predicate<String> selector) {
@@ -127,7 +140,19 @@ final class PositionsServer implements Requests.Handler {
                 .map(name -> querySite(name, request)));
     }
 
+    /** Queries the local position owners on the scheduler's thread, which only small responses may occupy. */
+    CompletableFuture<PositionsResponse> queryLocalOwners(PositionsRequest request) {
+        return querySite(site, request, (address, bytes) -> Requests.send(
+                context.scheduler(), transport, site, address, Service.POSITIONS, bytes, FORWARD_TIMEOUT));
+    }
+
     private CompletableFuture<PositionsResponse> querySite(String name, PositionsRequest request) {
+        return querySite(name, request, (address, bytes) -> circuitBreaker.sendQuery(
+                address, () -> Requests.send(transport, name, address, Service.POSITIONS, bytes, FORWARD_TIMEOUT)));
+    }
+
+    private CompletableFuture<PositionsResponse> querySite(
+            String name, PositionsRequest request, BiFunction<HostPort, byte[], CompletableFuture<byte[]>> sendRequest) {
         PositionsRequest.Builder forwarded = request.toBuilder().setForwarded(true);
         byte[] bytes = (name.equals(site) ? forwarded : forwarded.clearResolveGroups())
                 .build()
@@ -136,7 +161,7 @@ final class PositionsServer implements Requests.Handler {
         return mergeResponses(owners.stream()
                         .map(WorkerInfo::address)
                         .distinct()
-                        .map(address -> queryWorker(name, address, bytes)))
+                        .map(address -> decodeResponse(sendRequest.apply(address, bytes))))
                 .thenApply(merged -> {
                     boolean complete = !owners.isEmpty()
                             && Set.copyOf(merged.getShardsList()).size() == owners.size();
@@ -152,11 +177,8 @@ final class PositionsServer implements Requests.Handler {
     }
 
     /** Returns an empty response for a worker that does not answer, which leaves its site incomplete. */
-    private CompletableFuture<PositionsResponse> queryWorker(String name, HostPort address, byte[] request) {
-        return circuitBreaker
-                .sendQuery(
-                        address,
-                        () -> Requests.send(transport, name, address, Service.POSITIONS, request, FORWARD_TIMEOUT))
+    private static CompletableFuture<PositionsResponse> decodeResponse(CompletableFuture<byte[]> response) {
+        return response
                 .thenApply(bytes -> {
                     try {
                         return PositionsResponse.parseFrom(MessageCompression.decompress(bytes));

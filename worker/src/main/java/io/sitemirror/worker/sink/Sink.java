@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.topic.RemoteTopic;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.worker.config.MirrorConfig;
@@ -79,6 +81,11 @@ public final class Sink implements AutoCloseable {
     /** Lets a starting worker import positions before a backlog competes for its CPUs and the brokers. */
     public void deferCopyingWhile(BooleanSupplier isImportPending) {
         eventLoop.execute(() -> requireNonNull(task).deferCopyingWhile(isImportPending));
+    }
+
+    /** Treats a copy as paused for as long as it satisfies {@code isHeld}. */
+    public void holdCopiesWhile(Predicate<RemoteTopic> isHeld) {
+        eventLoop.execute(() -> requireNonNull(task).holdCopiesWhile(isHeld));
     }
 
     /** See {@link LinkFeed#throttleBacklogWhile}. */

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import java.util.Set;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.worker.config.MirrorConfig;
@@ -57,6 +59,8 @@ final class SinkTask {
     private volatile @Nullable SiteAssignment statusAssignment;
     private @Nullable SiteAssignment reconciledAssignment;
     private @Nullable Long takeoverStartNanos;
+    private Predicate<RemoteTopic> isHeld = copy -> false;
+    private Set<RemoteTopic> heldCopies = Set.of();
 
     SinkTask(
             String site,
@@ -90,6 +94,10 @@ final class SinkTask {
         appendScheduler.deferCopyingWhile(condition);
     }
 
+    void holdCopiesWhile(Predicate<RemoteTopic> condition) {
+        isHeld = condition;
+    }
+
     void close() {
         subscriptions.forEach(Cancellable::cancel);
         shards.values().forEach(ShardWriter::close);
@@ -102,6 +110,7 @@ final class SinkTask {
             return;
         }
         reconciledAssignment = assignment;
+        heldCopies = topics.remoteTopics().values().stream().filter(isHeld).collect(Collectors.toSet());
         assignment.sinkOwners().keySet().forEach(this::getCounters);
         initialPartitionCounts
                 .keySet()
@@ -144,7 +153,7 @@ final class SinkTask {
             return;
         }
         TopicRule rule = config.get().topics().getRule(origin.name());
-        CopySettings settings = CopySettings.create(addObservedHistory(topic), rule.paused(), rule.start());
+        CopySettings settings = CopySettings.create(addObservedHistory(topic), rule.paused() || heldCopies.contains(topic), rule.start());
         for (int index = 0; index < topic.partitionCount(); index++) {
             SinkShardId shard =
                     new SinkShardId(origin.site(), SiteAssignment.getShard(origin.name(), index, shardCount));
@@ -170,6 +179,9 @@ final class SinkTask {
     }
 
     private void runMaintenance() {
+        if (!heldCopies.stream().allMatch(isHeld)) {
+            reconcileShards();
+        }
         long nowNanos = context.scheduler().getNanoTime();
         long stalledSize = 0;
         long stalledBatchesSize = 0;

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.position;
 
+import java.util.function.Supplier;
+import java.util.Comparator;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
@@ -84,6 +86,22 @@ final class SimulatedSite extends AbstractSite {
         }
 
         @Override
+        public @Nullable ConvertedCommit convertCommit(
+                TopicPartition partition,
+                long offset,
+                int leaderEpoch,
+                long timestampMs,
+                Supplier<List<ConvertedCommit>> previous) {
+            ConvertedCommit result = convertCommit(partition, offset, leaderEpoch, timestampMs);
+            return result == null && commitsBeyondEndKeepPosition
+                    ? previous.get().stream()
+                            .max(Comparator.comparingLong(commit -> commit.position().offset()))
+                            .orElseThrow()
+                            .toInexact()
+                    : result;
+        }
+
+        @Override
         public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
             return catalogCurrent;
         }
@@ -109,6 +127,9 @@ final class SimulatedSite extends AbstractSite {
 
     /** The gaps that every copy has found after its commits. */
     List<OriginGap> copyGaps = List.of();
+
+    /** Whether such commits convert as after a confirmed log end. Otherwise they are pending. */
+    boolean commitsBeyondEndKeepPosition;
 
     /** How long the first translation of each position is pending. */
     Duration lookupDelay = Duration.ZERO;

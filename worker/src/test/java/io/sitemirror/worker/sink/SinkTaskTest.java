@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.status.FlowStatus;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -323,5 +325,19 @@ class SinkTaskTest extends SinkScenario {
         return fixture.getLog(0).getBatches(0, 100).stream()
                 .filter(batch -> !batch.isMarker())
                 .toList();
+    }
+
+    @Test
+    void heldCopyStaysEmptyUntilItIsReleased() {
+        AtomicBoolean held = new AtomicBoolean(true);
+        SinkTask task = fixture.startOwner().task();
+        task.holdCopiesWhile(copy -> held.get());
+        fixture.appendToAllPartitions(5);
+        fixture.advanceMillis(5_000);
+        assertThat(task.getStatus()).singleElement().extracting(FlowStatus::copiedRecords).isEqualTo(0L);
+
+        held.set(false);
+
+        copyRecords(5);
     }
 }
