@@ -1,18 +1,18 @@
 package io.sitemirror.worker.link;
 
-import io.sitemirror.worker.runtime.Scheduler;
-import java.util.concurrent.TimeoutException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.runtime.FaultHandler;
+import io.sitemirror.worker.runtime.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** One request and one response per connection, for administrative services. */
 public final class Requests {
@@ -63,7 +63,13 @@ public final class Requests {
 
     /** Like the other {@code send}, but uses only the thread and the clock of {@code scheduler}. */
     public static CompletableFuture<byte[]> send(
-            Scheduler scheduler, Transport transport, String site, HostPort address, Service service, byte[] request, Duration timeout) {
+            Scheduler scheduler,
+            Transport transport,
+            String site,
+            HostPort address,
+            Service service,
+            byte[] request,
+            Duration timeout) {
         CompletableFuture<byte[]> response = sendOn(scheduler, transport, site, address, service, request);
         scheduler.schedule(timeout, () -> response.completeExceptionally(new TimeoutException()));
         return response;

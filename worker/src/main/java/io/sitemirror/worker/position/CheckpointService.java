@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
@@ -19,6 +18,7 @@ import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position;
 
-import java.util.function.BiFunction;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.WorkerInfo;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
@@ -142,17 +142,26 @@ final class PositionsServer implements Requests.Handler {
 
     /** Queries the local position owners on the scheduler's thread, which only small responses may occupy. */
     CompletableFuture<PositionsResponse> queryLocalOwners(PositionsRequest request) {
-        return querySite(site, request, (address, bytes) -> Requests.send(
-                context.scheduler(), transport, site, address, Service.POSITIONS, bytes, FORWARD_TIMEOUT));
+        return querySite(
+                site,
+                request,
+                (address, bytes) -> Requests.send(
+                        context.scheduler(), transport, site, address, Service.POSITIONS, bytes, FORWARD_TIMEOUT));
     }
 
     private CompletableFuture<PositionsResponse> querySite(String name, PositionsRequest request) {
-        return querySite(name, request, (address, bytes) -> circuitBreaker.sendQuery(
-                address, () -> Requests.send(transport, name, address, Service.POSITIONS, bytes, FORWARD_TIMEOUT)));
+        return querySite(
+                name,
+                request,
+                (address, bytes) -> circuitBreaker.sendQuery(
+                        address,
+                        () -> Requests.send(transport, name, address, Service.POSITIONS, bytes, FORWARD_TIMEOUT)));
     }
 
     private CompletableFuture<PositionsResponse> querySite(
-            String name, PositionsRequest request, BiFunction<HostPort, byte[], CompletableFuture<byte[]>> sendRequest) {
+            String name,
+            PositionsRequest request,
+            BiFunction<HostPort, byte[], CompletableFuture<byte[]>> sendRequest) {
         PositionsRequest.Builder forwarded = request.toBuilder().setForwarded(true);
         byte[] bytes = (name.equals(site) ? forwarded : forwarded.clearResolveGroups())
                 .build()
@@ -178,8 +187,7 @@ final class PositionsServer implements Requests.Handler {
 
     /** Returns an empty response for a worker that does not answer, which leaves its site incomplete. */
     private static CompletableFuture<PositionsResponse> decodeResponse(CompletableFuture<byte[]> response) {
-        return response
-                .thenApply(bytes -> {
+        return response.thenApply(bytes -> {
                     try {
                         return PositionsResponse.parseFrom(MessageCompression.decompress(bytes));
                     } catch (IOException e) {

@@ -1,7 +1,7 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.proto.PositionsResponse;

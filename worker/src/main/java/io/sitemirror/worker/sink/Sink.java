@@ -1,7 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.topic.RemoteTopic;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.worker.config.MirrorConfig;
@@ -20,11 +18,13 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.CopyRequirements;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's sink: one thread that copies the shards assigned to the worker, from all origins. Thread-safe. */

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import java.util.Set;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.worker.config.MirrorConfig;
@@ -26,8 +24,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -153,7 +153,8 @@ final class SinkTask {
             return;
         }
         TopicRule rule = config.get().topics().getRule(origin.name());
-        CopySettings settings = CopySettings.create(addObservedHistory(topic), rule.paused() || heldCopies.contains(topic), rule.start());
+        CopySettings settings = CopySettings.create(
+                addObservedHistory(topic), rule.paused() || heldCopies.contains(topic), rule.start());
         for (int index = 0; index < topic.partitionCount(); index++) {
             SinkShardId shard =
                     new SinkShardId(origin.site(), SiteAssignment.getShard(origin.name(), index, shardCount));

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.position;
 
-import java.util.function.Supplier;
-import java.util.Comparator;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
@@ -15,12 +13,14 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -95,7 +95,8 @@ final class SimulatedSite extends AbstractSite {
             ConvertedCommit result = convertCommit(partition, offset, leaderEpoch, timestampMs);
             return result == null && commitsBeyondEndKeepPosition
                     ? previous.get().stream()
-                            .max(Comparator.comparingLong(commit -> commit.position().offset()))
+                            .max(Comparator.comparingLong(
+                                    commit -> commit.position().offset()))
                             .orElseThrow()
                             .toInexact()
                     : result;

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.status.FlowStatus;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +15,7 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.sink.SinkFixture.Worker;
 import io.sitemirror.worker.sink.status.PartitionProblems;
+import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
@@ -28,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicIdPartition;
@@ -334,7 +334,10 @@ class SinkTaskTest extends SinkScenario {
         task.holdCopiesWhile(copy -> held.get());
         fixture.appendToAllPartitions(5);
         fixture.advanceMillis(5_000);
-        assertThat(task.getStatus()).singleElement().extracting(FlowStatus::copiedRecords).isEqualTo(0L);
+        assertThat(task.getStatus())
+                .singleElement()
+                .extracting(FlowStatus::copiedRecords)
+                .isEqualTo(0L);
 
         held.set(false);
 

@@ -7,6 +7,7 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
+import io.sitemirror.worker.position.state.CommitApplier;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
@@ -95,20 +96,26 @@ public final class CommitConverter {
 
     private @Nullable ConvertedCommit convertCommit(PositionState position, PositionState.LocalCommit commit) {
         TopicPartition partition = position.partition;
-        if (commit.version().kind() != CheckpointVersion.Kind.SEED) {
-            return offsets.convertCommit(
-                    partition,
-                    commit.offset(),
-                    commit.leaderEpoch(),
-                    commit.timestampMs(),
-                    () -> listPreviousCommits(position));
+        long offset = commit.offset();
+        if (offset == CommitApplier.LOG_END_OFFSET) {
+            LocalPosition logEnd = offsets.toLocal(
+                    partition, new OriginPosition(getOriginId(partition), OriginPosition.UNKNOWN_EPOCH, offset));
+            if (logEnd == null) {
+                return null;
+            }
+            offset = logEnd.offset();
+            if (position.getCommittedOffset() == CommitApplier.LOG_END_OFFSET) {
+                state.setCommittedOffset(position, offset, commit.metadata(), false);
+            }
         }
-        Uuid topicId = getOriginId(partition);
-        LocalPosition logEnd =
-                offsets.toLocal(partition, new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, commit.offset()));
-        return logEnd == null
-                ? null
-                : offsets.convertCommit(partition, logEnd.offset(), commit.leaderEpoch(), commit.timestampMs());
+        return commit.version().kind() == CheckpointVersion.Kind.SEED
+                ? offsets.convertCommit(partition, offset, commit.leaderEpoch(), commit.timestampMs())
+                : offsets.convertCommit(
+                        partition,
+                        offset,
+                        commit.leaderEpoch(),
+                        commit.timestampMs(),
+                        () -> listPreviousCommits(position));
     }
 
     /** Returns the checkpoints that were current before the unconverted commit, except seeds in the current topic. */

@@ -31,6 +31,9 @@ public final class OffsetsTail {
     /** KafkaJS resets a group to the log start by committing this value of the ListOffsets API. */
     private static final long EARLIEST_OFFSET = -2;
 
+    /** KafkaJS resets a group to the log end by joining it and committing this value. From others it means no offset. */
+    private static final long LATEST_OFFSET = -1;
+
     /** {@code timestampMs} is the record's timestamp, and {@code timeMs} is when the commit counts as activity. */
     private record LoggedCommit(GroupRecord.OffsetCommit commit, long recordOffset, long timestampMs, long timeMs) {}
 
@@ -178,6 +181,12 @@ public final class OffsetsTail {
         GroupRecord.OffsetCommit commit = logged.commit();
         if (commit.offset() == EARLIEST_OFFSET) {
             commit = new GroupRecord.OffsetCommit(commit.group(), commit.partition(), 0, -1, commit.metadata());
+        } else if (commit.offset() == LATEST_OFFSET
+                && position.isSubscribed()
+                && position.getCommittedOffset() != PositionState.NO_OFFSET
+                && effectiveOffset >= knownEndOffset) {
+            commit = new GroupRecord.OffsetCommit(
+                    commit.group(), commit.partition(), CommitApplier.LOG_END_OFFSET, -1, commit.metadata());
         }
         if (commit.offset() < 0) {
             // Clients read a negative offset as no offset.

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the commits of applications and operators to a {@link ShardState}, and assigns their versions. */
 public final class CommitApplier {
+    /** The offset of a commit whose conversion looks up the log end. */
+    public static final long LOG_END_OFFSET = Long.MAX_VALUE;
+
     private final ShardState state;
 
     public CommitApplier(ShardState state) {
@@ -43,6 +46,12 @@ public final class CommitApplier {
             state.setCommittedOffset(position, history.getOffset(), commit.metadata(), false);
             position.setLineage(own == null ? Lineage.ROOT : own.lineage());
             position.clearDisplacement();
+        }
+        if (position.isSubscribed()) {
+            position.group.recordMemberCommit(
+                    commit.leaderEpoch() < 0
+                            && (commit.offset() < position.getCommittedOffset() || commit.offset() == LOG_END_OFFSET),
+                    timestampMs);
         }
         boolean historyChanged = history.isChangedBy(commit);
         boolean resemblesReset = commit.leaderEpoch() < 0

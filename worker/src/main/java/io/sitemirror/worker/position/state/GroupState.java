@@ -46,6 +46,7 @@ public final class GroupState {
 
     private @Nullable Set<String> subscribedTopics;
     private Set<String> restoredTopics = Set.of();
+    private @Nullable MemberSession session;
     private boolean lastActiveSite;
     private boolean movedAway;
     private List<String> patterns = List.of();
@@ -107,7 +108,10 @@ public final class GroupState {
                             .flatMap(part -> part.topics().stream())
                             .collect(Collectors.toCollection(TreeSet::new))
                     : Set.of();
-            if (!subscribedTopics.isEmpty()) {
+            if (subscribedTopics.isEmpty()) {
+                endSession();
+            } else {
+                session = session == null ? new MemberSession(lastSubscribedTopics) : session;
                 lastSubscribedTopics = subscribedTopics;
                 patterns = subscriptions.values().stream()
                         .map(Subscription::pattern)
@@ -119,6 +123,20 @@ public final class GroupState {
             }
         }
         return subscribedTopics;
+    }
+
+    private void endSession() {
+        if (session != null && session.isResetOnly(lastSubscribedTopics)) {
+            lastSubscribedTopics = session.formerTopics;
+        }
+        session = null;
+    }
+
+    /** Records a commit of a member, which is a {@code reset} if no consumption explains it. */
+    void recordMemberCommit(boolean reset, long timestampMs) {
+        if (session != null) {
+            session.recordCommit(reset, timestampMs);
+        }
     }
 
     public Set<String> getTopicsToSeed() {

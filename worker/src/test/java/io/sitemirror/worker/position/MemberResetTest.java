@@ -1,0 +1,110 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.FailoverReport.State;
+import io.sitemirror.worker.position.query.FailoverRun;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** KafkaJS resets a stopped group by joining it with one plain topic, and commits -1 for the log end. */
+class MemberResetTest extends CommitScenario {
+    @BeforeEach
+    void readAllOriginsAtNorth() {
+        north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+        SimulatedMesh.SITE_NAMES.forEach(origin -> north.commitPosition(GROUP, origin, 200));
+        mesh.advanceSeconds(10);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+    }
+
+    @Test
+    void latestSentinelMovesTheOtherSitesToTheLogEnd() {
+        resetAsMember(-1);
+
+        assertPositions(-1, 1_000, 1_000);
+        restartWorkers(north);
+        mesh.sites.forEach(site -> site.setEndOffset(ORIGIN, 1_200));
+        mesh.advanceSeconds(10);
+        assertPositions(-1, 1_000, 1_000);
+        runConsumer(east, ORIGIN, 1_100);
+        assertPositions(1_100, 1_100, 1_100);
+    }
+
+    @Test
+    void consumerThatStartsAtTheEarliestOffsetAfterTheLatestSentinelIsFollowed() {
+        resetAsMember(-1);
+        runConsumer(north, ORIGIN, 10);
+
+        assertPositions(10, 10, 10);
+    }
+
+    @Test
+    void latestSentinelWithoutAMemberPassesNoRecord() {
+        commitRawOffset(-1);
+        mesh.advanceSeconds(10);
+
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isLessThanOrEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-2, -1, 40})
+    void resetDoesNotReplaceTheSubscription(long offset) {
+        resetAsMember(offset);
+
+        assertThat(runFailoverToEast()).isEqualTo(State.READY);
+    }
+
+    @Test
+    void resetToALaterOffsetDoesNotReplaceTheSubscription() {
+        resetAsMember(400);
+        State state = runFailoverToEast();
+
+        KnownBug.expectFailure(
+                "member-reset", "WOULD_SKIP", () -> assertThat(state).isEqualTo(State.READY));
+    }
+
+    @Test
+    void consumerOfThePlainTopicThatSeeksBackReplacesTheSubscription() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        commitRawOffset(40);
+        mesh.advanceSeconds(10);
+        commitRawOffset(60);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertThat(runFailoverToEast()).isEqualTo(State.WOULD_SKIP);
+    }
+
+    private void resetAsMember(long offset) {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        commitRawOffset(offset);
+        mesh.advanceSeconds(2);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+    }
+
+    private void commitRawOffset(long offset) {
+        LogRecord record = north.coordinator.createCommit(GROUP, north.getPartition(ORIGIN), new OffsetAndMetadata(0));
+        // The Java client refuses a negative offset, which follows the value's version.
+        record.value().putLong(record.value().position() + Short.BYTES, offset);
+        north.coordinator.getLog(GroupRecord.TOPIC, GROUP).appendRecords(List.of(record));
+    }
+
+    private State runFailoverToEast() {
+        List<FailoverReport> reports = new ArrayList<>();
+        new SimulatedCommands(mesh, reports::add)
+                .runFailover(east, new FailoverRun(GROUP, east.name, null), Duration.ofSeconds(30));
+        return reports.get(reports.size() - 1).groups().get(0).state();
+    }
+}
