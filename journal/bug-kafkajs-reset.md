@@ -4,7 +4,7 @@
 
 **Cause.** KafkaJS commits -2, and every negative offset counted as a removal.
 
-**Fix.** -2 is a commit of offset 0. -1 remains a removal, which can only repeat records.
+**Fix.** -2 is a commit of offset 0. For -1, see [bug-member-reset.md](bug-member-reset.md).
 
 **Test.** `GroupLifecycleTest.commitOfTheEarliestSentinelIsARewindToTheLogStart`
 

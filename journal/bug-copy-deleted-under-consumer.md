@@ -1,0 +1,20 @@
+# A consumer skipped records when its copy was deleted
+
+**Found by** independent checks of the promises.
+
+**Symptom.** A copy was deleted under a running KIP-848 consumer, which then skipped 135 records. Its commits carried the skip to every site.
+
+**Cause.** Kafka deletes the committed offsets, but a consumer keeps its position in memory. Once the new copy was refilled, that offset meant another record, or `latest` moved it to the new end.
+
+**Fix.** `RefillGate` pauses a recreated copy until the position owners report that each group which runs on it has committed in the empty log, or stopped.
+Kafka accepts a closing consumer's commit of a former offset, so `RefillInspector` lets a translation replace that first.
+
+**Rejected.** Restoring the offsets faster: a running consumer does not read them. Giving the new copy the former offsets: Kafka cannot start a log at an offset.
+A fixed delay: a consumer can be blocked for `max.poll.interval.ms`, so every deletion would cost five minutes.
+
+**Tests.** `RefillGateTest`, `SinkTaskTest.heldCopyStaysEmptyUntilItIsReleased`.
+
+**Cost.** The refill starts at least 5 s later, and up to 6 minutes if a running group commits nothing. A running consumer repeats the whole copy.
+
+**Open.** The hold is in memory, so a worker that starts after the recreation fills its partitions at once; `RefillGateTest.workerThatStartsAfterTheRecreationHoldsTheCopy` is expected to fail.
+An `assign()` consumer that neither polls nor commits is invisible to the brokers.
