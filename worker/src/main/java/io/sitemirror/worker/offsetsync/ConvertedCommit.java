@@ -12,10 +12,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param exact false if the consumer may be further than {@code position}, so that a move can repeat records
  * @param gaps the gaps that the consumer has passed, oldest first; null for a commit at the origin that inherited none
+ * @param staleEpoch the past local leader epoch that the group's client is known to keep committing, or -1
  */
 public record ConvertedCommit(
-        OriginPosition position, boolean exact, @Nullable List<OriginGap> gaps) {
+        OriginPosition position, boolean exact, @Nullable List<OriginGap> gaps, int staleEpoch) {
     public static final int MAX_GAP_COUNT = 32;
+
+    public ConvertedCommit(OriginPosition position, boolean exact, @Nullable List<OriginGap> gaps) {
+        this(position, exact, gaps, OriginPosition.UNKNOWN_EPOCH);
+    }
+
+    public ConvertedCommit withStaleEpoch(int leaderEpoch) {
+        return new ConvertedCommit(position, exact, gaps, leaderEpoch);
+    }
 
     public ConvertedCommit toInexact() {
         return new ConvertedCommit(position, false, gaps);

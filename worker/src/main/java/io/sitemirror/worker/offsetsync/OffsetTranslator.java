@@ -35,6 +35,7 @@ public interface OffsetTranslator {
     /**
      * Converts an application's commit.
      *
+     * @param staleEpoch that of the group's last conversion at this site, or -1
      * @param previous the group's current checkpoints of all sites, which show what it had read before this commit
      */
     default @Nullable ConvertedCommit convertCommit(
@@ -42,6 +43,7 @@ public interface OffsetTranslator {
             long offset,
             int leaderEpoch,
             long timestampMs,
+            int staleEpoch,
             Supplier<List<ConvertedCommit>> previous) {
         return convertCommit(partition, offset, leaderEpoch, timestampMs);
     }

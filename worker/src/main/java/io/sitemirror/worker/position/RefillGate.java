@@ -82,7 +82,7 @@ final class RefillGate {
     void applyCatalog(TopicCatalog catalog) {
         long nowNanos = scheduler.getNanoTime();
         removalNanos.keySet().removeIf(catalog.remoteTopics()::containsKey);
-        for (String name : releasedIds.keySet()) {
+        for (String name : Set.copyOf(releasedIds.keySet())) {
             if (!catalog.remoteTopics().containsKey(name)) {
                 removeHold(name);
                 if (nowNanos - removalNanos.computeIfAbsent(name, unused -> nowNanos) > MAX_HOLD.toNanos()) {

@@ -64,9 +64,10 @@ abstract class SyncScenario {
 
     ConvertedCommit convertCommitAfter(
             TopicPartition partition, long offset, int leaderEpoch, ConvertedCommit... previous) {
+        int staleEpoch = previous.length == 0 ? -1 : previous[0].staleEpoch();
         long timestampMs = site.scheduler.getCurrentTimeMillis();
-        return site.translate(translator ->
-                translator.convertCommit(partition, offset, leaderEpoch, timestampMs, () -> List.of(previous)));
+        return site.translate(translator -> translator.convertCommit(
+                partition, offset, leaderEpoch, timestampMs, staleEpoch, () -> List.of(previous)));
     }
 
     LocalPosition translateCommit(TopicPartition partition, ConvertedCommit commit) {

@@ -91,6 +91,7 @@ final class SimulatedSite extends AbstractSite {
                 long offset,
                 int leaderEpoch,
                 long timestampMs,
+                int staleEpoch,
                 Supplier<List<ConvertedCommit>> previous) {
             ConvertedCommit result = convertCommit(partition, offset, leaderEpoch, timestampMs);
             return result == null && commitsBeyondEndKeepPosition

@@ -65,7 +65,8 @@ public final class CommitEpochCheck {
         timestampEnds.clear();
     }
 
-    public Verdict judgeCommit(long offset, int leaderEpoch, long timestampMs) {
+    /** {@code knownStale} is whether the group's previous commit had the same epoch, and the verdict {@code STALE}. */
+    public Verdict judgeCommit(long offset, int leaderEpoch, long timestampMs, boolean knownStale) {
         if (leaderEpoch == log.getLeaderEpoch()) {
             maxCommittedOffset = Math.max(maxCommittedOffset, offset);
         }
@@ -83,7 +84,7 @@ public final class CommitEpochCheck {
             return Verdict.LOST_TAIL;
         }
         StaleCommit earlier = staleCommits.get(leaderEpoch);
-        if (earlier != null && offset >= earlier.offset() && timestampMs >= earlier.timestampMs()) {
+        if (knownStale || (earlier != null && offset >= earlier.offset() && timestampMs >= earlier.timestampMs())) {
             return Verdict.STALE;
         }
         Verdict verdict = Verdict.LOST_TAIL;

@@ -63,10 +63,17 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     }
 
     final @Nullable ConvertedCommit convertCommit(long offset, int leaderEpoch, long timestampMs) {
+        return convertCommit(offset, leaderEpoch, judgeCommit(offset, leaderEpoch, timestampMs, false));
+    }
+
+    private CommitEpochCheck.Verdict judgeCommit(long offset, int leaderEpoch, long timestampMs, boolean knownStale) {
         prepareQuery();
-        CommitEpochCheck.Verdict verdict = log.isLoaded() && log.checkLeaderEpoch(leaderEpoch)
-                ? epochCheck.judgeCommit(offset, leaderEpoch, timestampMs)
+        return log.isLoaded() && log.checkLeaderEpoch(leaderEpoch)
+                ? epochCheck.judgeCommit(offset, leaderEpoch, timestampMs, knownStale)
                 : CommitEpochCheck.Verdict.PENDING;
+    }
+
+    private @Nullable ConvertedCommit convertCommit(long offset, int leaderEpoch, CommitEpochCheck.Verdict verdict) {
         ConvertedCommit result = verdict == CommitEpochCheck.Verdict.PENDING
                 ? null
                 : convertOffset(Math.max(0, offset), verdict == CommitEpochCheck.Verdict.STALE ? -1 : leaderEpoch);
@@ -79,8 +86,9 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
 
     /** An offset beyond the log end belongs to a deleted topic or a lost tail, so it does not advance the position. */
     final @Nullable ConvertedCommit convertCommit(
-            long offset, int leaderEpoch, long timestampMs, Supplier<List<ConvertedCommit>> previous) {
-        ConvertedCommit result = convertCommit(offset, leaderEpoch, timestampMs);
+            long offset, int leaderEpoch, long timestampMs, int staleEpoch, Supplier<List<ConvertedCommit>> previous) {
+        CommitEpochCheck.Verdict verdict = judgeCommit(offset, leaderEpoch, timestampMs, leaderEpoch == staleEpoch);
+        ConvertedCommit result = convertCommit(offset, leaderEpoch, verdict);
         if (result == null) {
             return null;
         }
@@ -90,7 +98,8 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
             return null;
         }
         if (clampedOffset >= offset) {
-            return addGroupGaps(result, previous);
+            boolean stale = verdict == CommitEpochCheck.Verdict.STALE && leaderEpoch < log.getLeaderEpoch();
+            return addGroupGaps(result, previous).withStaleEpoch(stale ? leaderEpoch : OriginPosition.UNKNOWN_EPOCH);
         }
         return previous.get().stream()
                 .max(Comparator.comparingLong(commit -> commit.position().offset()))

@@ -117,9 +117,12 @@ public final class SiteTranslator implements OffsetTranslator {
             long offset,
             int leaderEpoch,
             long timestampMs,
+            int staleEpoch,
             Supplier<List<ConvertedCommit>> previous) {
         PartitionTranslator translator = getTranslator(partition);
-        return translator == null ? null : translator.convertCommit(offset, leaderEpoch, timestampMs, previous);
+        return translator == null
+                ? null
+                : translator.convertCommit(offset, leaderEpoch, timestampMs, staleEpoch, previous);
     }
 
     @Override

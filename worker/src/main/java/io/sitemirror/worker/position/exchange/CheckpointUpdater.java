@@ -78,8 +78,10 @@ public final class CheckpointUpdater {
         // Without its offset, the checkpoint may be of a deleted copy, which had other losses.
         ConvertedCommit commit =
                 position.hasOwnCommit() ? own.toConvertedCommit().addPassedLosses(copyGaps) : own.toConvertedCommit();
-        CommitDetails details = own.version().details().withConversion(commit.markLostTail(copyGaps));
-        if (!details.equals(own.version().details())) {
+        CommitDetails previous = own.version().details();
+        CommitDetails details =
+                previous.withConversion(commit.markLostTail(copyGaps).withStaleEpoch(previous.staleEpoch()));
+        if (!details.equals(previous)) {
             state.setLocalCheckpoint(position, own.withVersion(own.version().withDetails(details)));
         }
     }

@@ -108,6 +108,7 @@ public final class CommitConverter {
                 state.setCommittedOffset(position, offset, commit.metadata(), false);
             }
         }
+        Checkpoint own = position.findCheckpoint(state.getScope().site());
         return commit.version().kind() == CheckpointVersion.Kind.SEED
                 ? offsets.convertCommit(partition, offset, commit.leaderEpoch(), commit.timestampMs())
                 : offsets.convertCommit(
@@ -115,6 +116,9 @@ public final class CommitConverter {
                         offset,
                         commit.leaderEpoch(),
                         commit.timestampMs(),
+                        own == null
+                                ? OriginPosition.UNKNOWN_EPOCH
+                                : own.version().details().staleEpoch(),
                         () -> listPreviousCommits(position));
     }
 

@@ -14,15 +14,21 @@ import org.jspecify.annotations.Nullable;
  * @param patterns the subscription's broker-side patterns; null if no member subscribed to the topic
  * @param exact see {@link ConvertedCommit}
  * @param gaps see {@link ConvertedCommit}
+ * @param staleEpoch see {@link ConvertedCommit}; only the committing site uses it
  */
 public record CommitDetails(
         @Nullable List<String> patterns,
         boolean exact,
-        @Nullable List<OriginGap> gaps) {
+        @Nullable List<OriginGap> gaps,
+        int staleEpoch) {
     public static final CommitDetails UNKNOWN = new CommitDetails(null, true, null);
 
+    public CommitDetails(@Nullable List<String> patterns, boolean exact, @Nullable List<OriginGap> gaps) {
+        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH);
+    }
+
     public CommitDetails withConversion(ConvertedCommit converted) {
-        return new CommitDetails(patterns, converted.exact(), converted.gaps());
+        return new CommitDetails(patterns, converted.exact(), converted.gaps(), converted.staleEpoch());
     }
 
     static CommitDetails fromProto(CheckpointGeneration message) {
@@ -33,11 +39,15 @@ public record CommitDetails(
                         ? message.getGapsList().stream()
                                 .map(gap -> new OriginGap(decodePoint(gap.getStart()), decodePoint(gap.getEnd())))
                                 .toList()
-                        : null);
+                        : null,
+                message.hasStaleEpoch() ? message.getStaleEpoch() : OriginPosition.UNKNOWN_EPOCH);
     }
 
     void writeTo(CheckpointGeneration.Builder message) {
         message.setInexact(!exact);
+        if (staleEpoch >= 0) {
+            message.setStaleEpoch(staleEpoch);
+        }
         if (patterns != null) {
             message.setSubscribed(true).addAllPatterns(patterns);
         }

@@ -1,0 +1,48 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client keeps committing leader epoch 0, as Sarama does. The workers run the production translator. */
+class StaleEpochRestartTest {
+    private static final String GROUP = "billing";
+    private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
+
+    private final CopyingMesh mesh = new CopyingMesh(1);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "east"})
+    void positionKeepsAdvancingAfterAllWorkersRestart(String siteName) {
+        CopyingSite site = mesh.getSite(siteName);
+        mesh.getSite("north").addPartition(PARTITION.topic());
+        mesh.advanceSeconds(15);
+        site.findLog(PARTITION).log.electLeader();
+        mesh.advanceSeconds(15);
+        commitAndAssertTranslation(site);
+
+        site.killWorkers();
+        site.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        commitAndAssertTranslation(site);
+    }
+
+    private void commitAndAssertTranslation(CopyingSite site) {
+        NumberedLog log = site.findLog(PARTITION);
+        int index = log.getEndIndex();
+        site.coordinator.commitOffset(
+                GROUP, log.partition, new OffsetAndMetadata(log.toOffset(index), Optional.of(0), ""));
+        mesh.advanceSeconds(10);
+
+        CopyingSite harbor = mesh.getSite("harbor");
+        NumberedLog copy = harbor.findLog(PARTITION);
+        GroupRecord.OffsetCommit translation = harbor.coordinator.fetchOffset(GROUP, copy.partition);
+        assertThat(copy.toIndex(translation.offset())).isEqualTo(index);
+    }
+}
