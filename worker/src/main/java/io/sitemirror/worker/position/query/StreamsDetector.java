@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.query;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -11,6 +12,8 @@ import java.util.stream.Stream;
 public final class StreamsDetector {
     /** Base64 of version byte 1 or 2, an 8-byte stream time, and optional further bytes. */
     private static final Pattern COMMIT_METADATA = Pattern.compile("A[Q-Za-v][A-Za-z0-9+/]{10,}={0,2}");
+
+    private static final Pattern GENERATED_NAME = Pattern.compile("-(KSTREAM|KTABLE|COGROUPKSTREAM)-[A-Z-]+-\\d{10}-");
 
     private final NavigableSet<String> internalTopics;
 
@@ -27,7 +30,15 @@ public final class StreamsDetector {
 
     public boolean isStatefulApplication(String group, Stream<String> commitMetadata) {
         String prefix = group + "-";
-        String topic = internalTopics.ceiling(prefix);
-        return topic != null && topic.startsWith(prefix) && commitMetadata.anyMatch(COMMIT_METADATA.asMatchPredicate());
+        return internalTopics.tailSet(prefix, true).stream()
+                        .takeWhile(topic -> topic.startsWith(prefix))
+                        .anyMatch(topic -> mayBelongTo(topic, group))
+                && commitMetadata.anyMatch(COMMIT_METADATA.asMatchPredicate());
+    }
+
+    /** A store's own name can contain hyphens, so only a generated one shows where the application ID ends. */
+    private static boolean mayBelongTo(String topic, String group) {
+        Matcher generatedName = GENERATED_NAME.matcher(topic);
+        return !generatedName.find(group.length()) || generatedName.start() == group.length();
     }
 }
