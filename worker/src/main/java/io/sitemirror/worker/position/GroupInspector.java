@@ -220,7 +220,7 @@ final class GroupInspector {
                 .setGroup(group.name)
                 .setShareGroup(group.isShareGroup())
                 .setWithoutPosition(
-                        !unexported && group.positions.values().stream().noneMatch(PositionState::hasCheckpoints))
+                        !unexported && group.positions.values().stream().noneMatch(GroupInspector::hasPosition))
                 .setStatefulStreams(streamsDetector.isStatefulApplication(
                         group.name,
                         group.positions.values().stream()
@@ -228,6 +228,13 @@ final class GroupInspector {
                                 .map(Checkpoint::metadata)))
                 .setPartlyMirrored(group.getExceededLimit() != null)
                 .setUnchangedMs(unexported ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - group.exportNanos));
+    }
+
+    /** The checkpoints of an expired or deleted offset remain for a while, but are not translated. */
+    private static boolean hasPosition(PositionState position) {
+        return position.hasCheckpoints()
+                && (position.getTranslationState() != TranslationState.NONE
+                        || position.getCommittedOffset() != PositionState.NO_OFFSET);
     }
 
     private GroupSummary.Position describePosition(PositionState position) {

@@ -18,6 +18,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code failover} against the workers' servers while topics come and go, or other sites are involved. */
 class FailoverEvidenceTest extends PositionScenario {
@@ -118,6 +120,19 @@ class FailoverEvidenceTest extends PositionScenario {
         north.commitPosition(READER, ORIGIN, 900);
 
         assertThat(runFailover(east, null).state()).isEqualTo(State.PARTLY_MIRRORED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedGroupHasNoPosition(boolean deletedAtAllSites) {
+        runReader(east, 600);
+        for (SimulatedSite site : deletedAtAllSites ? List.of(east, north, harbor) : List.of(east)) {
+            SimulatedMesh.SITE_NAMES.forEach(
+                    origin -> site.coordinator.commitOffset(READER, site.getPartition(origin), null));
+            mesh.advanceSeconds(5);
+        }
+
+        assertThat(runFailover(east, null).state()).isEqualTo(State.NO_POSITION);
     }
 
     @Test

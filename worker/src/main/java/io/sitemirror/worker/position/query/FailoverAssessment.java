@@ -182,8 +182,8 @@ public record FailoverAssessment(
         if (hasPositions(local, TranslationState.REJECTED)) {
             return FailoverReport.State.REJECTED;
         }
-        if ((local.getPositionCountsCount() == 0 || local.getWithoutPosition())
-                && remotes.stream().allMatch(GroupSummary::getWithoutPosition)) {
+        boolean withoutPosition = local.getPositionCountsCount() == 0 || local.getWithoutPosition();
+        if (withoutPosition && remotes.stream().allMatch(GroupSummary::getWithoutPosition)) {
             return FailoverReport.State.NO_POSITION;
         }
         boolean reachable = sources.stream().noneMatch(site -> isDark(site, local));
@@ -209,6 +209,9 @@ public record FailoverAssessment(
         }
         if (local.getPartlyMirrored() || remotes.stream().anyMatch(GroupSummary::getPartlyMirrored)) {
             return FailoverReport.State.PARTLY_MIRRORED;
+        }
+        if (withoutPosition) {
+            return FailoverReport.State.NO_POSITION;
         }
         if (resolvedGroups.contains(local.getGroup())) {
             return FailoverReport.State.CONFLICT_RESOLVED;
