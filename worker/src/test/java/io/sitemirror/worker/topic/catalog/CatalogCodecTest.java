@@ -9,6 +9,7 @@ import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
@@ -50,6 +51,27 @@ class CatalogCodecTest {
             DecoderFuzzer.fuzzDecoder(
                     CatalogCodec.encodeEntry(entry), input -> assertKeyPrefix(CatalogCodec.decodeEntry(input)));
         }
+    }
+
+    /** Release a6ff76c encoded these values. */
+    @Test
+    void decodesEntriesOfThePreviousRelease() throws IOException {
+        OriginTopic origin = new OriginTopic("north", "orders", new Uuid(1, 2), 12, Map.of("retention.bytes", "1000"));
+
+        assertThat(CatalogCodec.decodeEntry(HexFormat.of()
+                        .parseHex(
+                                "2a5b0a056e6f727468121e0a066f72646572731212090100000000000000110200000000000000180c1a170a0f"
+                                        + "726574656e74696f6e2e62797465731204313030302212090300000000000000110400000000000000280d30e8"
+                                        + "073801")))
+                .isEqualTo(CatalogEntry.Copy.create(origin, new Uuid(3, 4), 13, 1_000, true));
+        assertThat(CatalogCodec.decodeEntry(HexFormat.of()
+                        .parseHex(
+                                "3a3e0a0c6e6f7274682e6f726465727312120903000000000000001104000000000000001a1209010000000000"
+                                        + "00001102000000000000002206080210071809")))
+                .isEqualTo(new CatalogEntry.Adoption(
+                        "north.orders",
+                        new Uuid(3, 4),
+                        Map.of(2, new AdoptedPrefix(7, new OriginPosition(origin.topicId(), -1, 9), -1))));
     }
 
     /** Workers that know only format version 1 read every key with its prefix, and no other. */

@@ -2,15 +2,20 @@ package io.sitemirror.worker.topic.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedNetwork;
 import io.sitemirror.worker.testing.TestTopics;
 import io.sitemirror.worker.topic.OriginTopic;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -62,6 +67,40 @@ class ExportProtocolTest {
         network.healAll();
 
         publishAndVerify(createExports(5, 20));
+    }
+
+    @Test
+    void sendsAndRemovesRecordSizes() {
+        SiteExports exports = createExports(0, 2);
+
+        publishAndVerify(
+                new SiteExports(exports.topics(), exports.acls(), true, true, Map.of("topic-1", List.of(0L, 70L))));
+        publishAndVerify(exports);
+    }
+
+    /** Release a6ff76c encoded the message. It omits the ACLs of topics that are not mirrored, and has no sizes. */
+    @Test
+    void takesTheAclsOfThePreviousReleaseAsFiltered() throws IOException {
+        List<SiteExports> received = new ArrayList<>();
+
+        new ExportReceiver("north", received::add)
+                .onMessage(Unpooled.wrappedBuffer(HexFormat.of()
+                        .parseHex(
+                                "0a390a170a0f726574656e74696f6e2e6279746573120431303030121e0a066f72646572731212090100000000"
+                                        + "000000110200000000000000180c1a1d08021003180320022a066f72646572733208557365723a6170703a012a"
+                                        + "28013001")));
+
+        assertThat(received)
+                .containsExactly(new SiteExports(
+                        Map.of(
+                                "orders",
+                                new OriginTopic(
+                                        "north", "orders", new Uuid(1, 2), 12, Map.of("retention.bytes", "1000"))),
+                        Set.of(TestTopics.createAcl(
+                                ResourceType.TOPIC, "orders", "app", AclPermissionType.DENY, AclOperation.READ)),
+                        true,
+                        false,
+                        Map.of()));
     }
 
     private void publishAndVerify(SiteExports exports) {
