@@ -6,6 +6,6 @@
 
 **Fix.** If the brokers reject that config, the copy gets its origin's value. A record that then does not fit with its origin header blocks only its partition, and is reported.
 
-**Test.** `TopicReconciliationIT.createsACopyWithoutHeadroomIfAPolicyLimitsTheBatchSize`.
+**Test.** `TopicReconciliationIT.createsACopyWithoutHeadroomIfAPolicyLimitsTheBatchSize`, which fails without the fallback.
 
 **Cost.** None.

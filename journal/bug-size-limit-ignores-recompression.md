@@ -6,8 +6,8 @@
 
 **Fix.** The origin exports its stored bytes per offset, and the factor covers the highest ratio among partitions. One mean per topic was rejected, because partitions with different record sizes distort it. While the origin's sizes are unknown the factor does not fall. The 256 MiB for unmeasured growth now also apply above the factor 8.
 
-**Remaining.** A burst that outgrows those 256 MiB before both sites have measured it. Trimming an unlimited copy by `DeleteRecords` would close that, but needs an ACL that deployments lack.
+**Remaining.** A burst that outgrows those 256 MiB before both sites have measured it. Trimming an unlimited copy by `DeleteRecords` would close that, but needs an ACL that deployments lack. A fixed factor cannot, because recompression has no upper bound, and 8 would already octuple the disks for ordinary records. `CopyConfigsTest.sizeLimitCoversABurstOfSmallRecordsBeforeTheNextMeasurement` is expected to fail.
 
-**Test.** `TopicReconciliationIT.scalesTheSizeLimitByTheMeasuredGrowthOfRecords`; `CopyConfigsTest.recognizesTheSizeLimitThatThePreviousReleaseDerived` for the upgrade.
+**Test.** `TopicReconciliationIT.scalesTheSizeLimitByTheMeasuredGrowthOfRecords`, which fails if the ratio is ignored; `CopyConfigsTest.recognizesTheSizeLimitThatThePreviousReleaseDerived` for the upgrade.
 
 **Cost.** Up to 256 MiB more per size-limited partition, and one `DescribeLogDirs` per broker every 30 s at the origin.

@@ -10,4 +10,4 @@
 
 **Test.** `RestoredOriginTest.repeatsNothingIfALostTailHasCompactedCommonRecordsOutOfTheCopy`, `EpochEndRetentionTest`
 
-**Cost and limits.** The removed records cannot be compared, so their range is reported as `origin_unverified`, and is skipped if a restore did reuse it. An election that loses more than four epochs can still repeat records.
+**Cost and limits.** The removed records cannot be compared, so their range is reported as `origin_unverified`, and is skipped if a restore did reuse it. An election that loses more than four epochs can still repeat records, within the range that `origin_diverged` names. The map has 32 ranges, so any count is finite; resuming at the origin's own offset instead would skip records after a second election. `EpochEndRetentionTest.findsTheEndsOfEarlierEpochs` is expected to fail.

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +59,56 @@ class OpenRecordBugsTest extends LinkedSinkScenario {
                 "restore-hidden-by-retention",
                 "incidents",
                 () -> assertThat(target.problems.getProblems()).as("incidents").isNotEmpty());
+    }
+
+    @Test
+    void laggingTargetGetsTheRecordsThatOnlyAnotherTargetHolds() {
+        copyFirstRecord("delete");
+        appendRecord(1, VALUE);
+        SinkFixture otherTarget = new SinkFixture(lane.simulation, new Random(1), 1, 1);
+        RemoteTopic topic = target.catalog.get().remoteTopics().get(SinkFixture.COPY);
+        otherTarget.catalog.set(new TopicCatalog(
+                true,
+                Map.of(),
+                Map.of(
+                        topic.name(),
+                        new RemoteTopic(
+                                topic.origin(),
+                                topic.name(),
+                                otherTarget.getLog(0).getTopicId(),
+                                1,
+                                1_000,
+                                true)),
+                Map.of()));
+        otherTarget.feedFactory = process -> lane.feed;
+        SinkFixture.Worker otherOwner = otherTarget.startOwner();
+        otherTarget.advanceMillis(5_000);
+        otherOwner.task().close();
+        assertThat(otherTarget.getCopiedHeaders(0)).hasSize(2);
+
+        createTopic("delete");
+        runSink();
+
+        expectFailure(
+                "records-only-at-another-target",
+                "lagging copy",
+                () -> assertThat(target.getCopiedHeaders(0))
+                        .as("lagging copy")
+                        .isEqualTo(otherTarget.getCopiedHeaders(0)));
+    }
+
+    @Test
+    void noEntryBeforeABackfilledRecordHasALaterTimestamp() {
+        copyFirstRecord("delete");
+        long offset = copy.getRecordHistory().get(0).offset();
+
+        // A lookup by timestamp returns the first entry that reaches the timestamp.
+        expectFailure(
+                "marker-matches-timestamp-lookup",
+                "largest timestamp",
+                () -> assertThat(copy.getMaxTimestampUpTo(offset))
+                        .as("largest timestamp")
+                        .isZero());
     }
 
     private void copyFirstRecord(String cleanupPolicy) {

@@ -49,6 +49,8 @@ final class SinkFixture {
     UnaryOperator<SinkContext> contextDecorator = UnaryOperator.identity();
     Function<Scheduler, OriginFeed> feedFactory = origin::createFeed;
     UnaryOperator<LogReader> readerDecorator = UnaryOperator.identity();
+    Duration workerClockOffset = Duration.ZERO;
+
     private final int shardCount;
     private int partitionCount;
     private int workerCount;
@@ -78,7 +80,8 @@ final class SinkFixture {
     }
 
     Worker startWorker() {
-        SimulatedProcess process = new SimulatedProcess(simulation, Duration.ofMillis(workerCount % 3 * 200L - 200));
+        SimulatedProcess process =
+                new SimulatedProcess(simulation, workerClockOffset.plusMillis(workerCount % 3 * 200L - 200));
         ManualMembership membership = new ManualMembership(workerCount++, owners);
         LogReader reader = cluster.createLogReader(process);
         SinkContext context = new SinkContext(

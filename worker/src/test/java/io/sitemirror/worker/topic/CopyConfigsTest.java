@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -68,6 +69,31 @@ class CopyConfigsTest {
                 Set.of()));
         assertThat(retention.getKeptLimits()).isEmpty();
         assertThat(retention.toConfigs()).containsEntry("retention.bytes", "1397935505");
+    }
+
+    /** The last measurement saw records of 1,000 bytes. The origin then fills its limit with records of 50. */
+    @Test
+    void sizeLimitCoversABurstOfSmallRecordsBeforeTheNextMeasurement() {
+        Map<String, String> originConfigs = Map.of("retention.bytes", "1000000000", "segment.bytes", "2000000");
+        CopyRetention retention = new CopyRetention(new CopyInputs(
+                createOrigin(originConfigs),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                new RecordGrowth(1_049, 1.049),
+                0,
+                false,
+                CopyInputs.Compaction.NORMAL,
+                CopyInputs.Bound.UNCHANGED,
+                Set.of()));
+
+        expectFailure(
+                "size-limit-ignores-recompression",
+                "size limit",
+                () -> assertThat(Long.parseLong(retention.toConfigs().get("retention.bytes")))
+                        .as("size limit")
+                        .isGreaterThanOrEqualTo(1_000_000_000L / 50 * (50 + 49)));
     }
 
     @Test

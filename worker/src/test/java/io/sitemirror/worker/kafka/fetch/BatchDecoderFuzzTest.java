@@ -1,7 +1,9 @@
 package io.sitemirror.worker.kafka.fetch;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static io.sitemirror.worker.testing.Allocations.assertAllocatesAtMost;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.mutation.annotation.NotNull;
@@ -122,6 +124,16 @@ public class BatchDecoderFuzzTest {
 
         assertThat(decodeBatch(encodeWithKafka(2, codec, new SimpleRecord(new byte[5 << 20]), small), 1))
                 .containsExactly(small);
+    }
+
+    @Example
+    void decodesARecordAboveTheLimitThatItsBrokerAccepts() {
+        byte[] batch = encodeWithKafka(2, CompressionType.ZSTD, new SimpleRecord(new byte[5 << 20]));
+
+        expectFailure(
+                "oversize-record-stops-partition",
+                "RecordTooLargeException",
+                () -> assertThatCode(() -> decodeBatch(batch, 0)).doesNotThrowAnyException());
     }
 
     @Example

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync.map;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
@@ -9,13 +10,14 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 class EpochEndRetentionTest {
-    @Test
-    void findsTheEndsOfRecentEpochsAfterMostRangesAreEvicted() {
+    private final OffsetMap map = createMap();
+
+    private static OffsetMap createMap() {
         RangeAccumulator ranges = new RangeAccumulator(List.of(), 0, OffsetMap.MAX_RANGE_COUNT);
         for (int offset = 0; offset < 1_000; offset++) {
             ranges.addRecord(offset, offset / 100, 2L * offset);
         }
-        OffsetMap map = new OffsetMap(
+        return new OffsetMap(
                 List.of(new Segment(0, new OriginPosition(Uuid.ONE_UUID, -1, 0), LogPosition.ofOffset(0))),
                 List.of(),
                 new SyncProgress(
@@ -26,7 +28,21 @@ class EpochEndRetentionTest {
                         false,
                         ranges.getRanges(),
                         null));
+    }
 
+    @Test
+    void findsTheEndsOfEarlierEpochs() {
+        expectFailure("unclean-election-compacted-duplicates", "end of epoch", () -> {
+            for (int epoch = 0; epoch < 5; epoch++) {
+                assertThat(map.findCopiedEpochEnd(epoch, 0))
+                        .as("end of epoch %d", epoch)
+                        .isEqualTo(new OriginPosition(Uuid.ONE_UUID, epoch, 200L * epoch + 199));
+            }
+        });
+    }
+
+    @Test
+    void findsTheEndsOfRecentEpochsAfterMostRangesAreEvicted() {
         for (int epoch = 5; epoch <= 9; epoch++) {
             assertThat(map.findCopiedEpochEnd(epoch, 0))
                     .isEqualTo(new OriginPosition(Uuid.ONE_UUID, epoch, 200L * epoch + 199));

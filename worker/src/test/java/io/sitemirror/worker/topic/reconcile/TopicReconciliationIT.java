@@ -39,6 +39,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -564,6 +565,50 @@ class TopicReconciliationIT {
 
         harbor.exports.put("north", new SiteExports(Map.of(), Set.of(), true));
         waitForAcls("User:analyst");
+    }
+
+    @Test
+    void importedAclLeavesTheWorkersAccessInAClusterThatAllowsEveryone() {
+        String copy = "north.open";
+        Map<String, OriginTopic> topics = exportTopic("open", 1, Map.of());
+        waitForCopy(copy, 1);
+        ConfigResource broker = new ConfigResource(ConfigResource.Type.BROKER, "0");
+        assertThat(getResult(harbor.admin.describeConfigs(List.of(broker)).all())
+                        .get(broker)
+                        .get("allow.everyone.if.no.acl.found")
+                        .value())
+                .as("the setting as a client can read it")
+                .isNull();
+
+        harbor.exports.put(
+                "north",
+                new SiteExports(topics, Set.of(createAcl(TOPIC, "open", "reader", ALLOW, AclOperation.READ)), true));
+        waitForAcls("User:reader", createAcl(TOPIC, copy, "reader", ALLOW, AclOperation.READ));
+        try {
+            expectFailure(
+                    "imported-acl-locks-out-workers",
+                    "TopicAuthorizationException",
+                    () -> assertThat(harbor.admin.describeTopics(List.of(copy)).allTopicNames())
+                            .succeedsWithin(TIMEOUT));
+        } finally {
+            harbor.exports.put("north", new SiteExports(topics, Set.of(), true));
+            waitForAcls("User:reader");
+        }
+    }
+
+    @Test
+    void reportsATopicThatTheWorkersMayNotDescribe() {
+        harbor.createTopic("hidden", 1);
+        storeAcl(createAcl(TOPIC, "hidden", "ANONYMOUS", DENY, AclOperation.ALL));
+        harbor.createTopic("visible", 1);
+
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("visible"));
+
+        expectFailure(
+                "hidden-topic-not-reported",
+                "problems",
+                () -> assertThat(harbor.findProblems("hidden")).as("problems").isNotEmpty());
     }
 
     @Test

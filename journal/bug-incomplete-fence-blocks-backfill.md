@@ -1,0 +1,7 @@
+# A fence that Kafka never completes blocks old timestamps
+
+Open. Found by the fault tests. After a full disk or a power loss, a coordinator can leave a fence's transaction [incomplete](incomplete-transactions.md#what-cannot-be-claimed).
+Records with old timestamps or none then wait, with `partition_blocked`. They are lost only if that outlasts the origin's retention, which `offsets_deleted` reports.
+
+A claim cannot replace the fence for them: the broker expires the producer state that a claim relies on. Retiring the transactional ID as if it had expired would need all owners to agree on its
+successor, and was not attempted. `OpenSinkBugsTest.copiesOldTimestampsWhileKafkaDoesNotCompleteAFence` is expected to fail.

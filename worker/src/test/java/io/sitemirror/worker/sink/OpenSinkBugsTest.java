@@ -1,0 +1,123 @@
+package io.sitemirror.worker.sink;
+
+import static io.sitemirror.testing.KnownBug.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.testing.ForwardingLogReader;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicIdPartition;
+import org.junit.jupiter.api.Test;
+
+class OpenSinkBugsTest extends SinkScenario {
+    @Test
+    void copiesOnceIfACrashedOwnersLastRecordsAreDeleted() {
+        SinkFixture.Worker owner = fixture.startOwner();
+        copyRecords(2);
+        owner.process().kill();
+        fixture.getLog(0).deleteRecordsBefore(Long.MAX_VALUE);
+        fixture.syncs.discardProgress();
+
+        fixture.startOwner();
+        fixture.advanceMillis(15_000);
+
+        expectDuplicates("deleted-tail-copied-again");
+    }
+
+    @Test
+    void copiesOnceIfTheCopyIsReplacedBetweenTwoBatches() {
+        fixture.startOwner();
+        copyRecords(3);
+        fixture.cluster.freezeLeaderEpochs();
+        fixture.getLog(0).truncate(0);
+
+        fixture.appendToAllPartitions(1);
+        fixture.advanceMillis(2_000);
+
+        expectDuplicates("batch-in-replaced-log");
+    }
+
+    @Test
+    void rejectsADelayedBatchIfTheWorkersClocksAreTwoDaysBehind() {
+        fixture.workerClockOffset = Duration.ofDays(-2);
+        long timestamp = fixture.simulation.getCurrentTimeMillis() + fixture.workerClockOffset.toMillis();
+        SinkFixture.Worker formerOwner = fixture.startOwner();
+        fixture.advanceMillis(1_000);
+        Runnable deliverBatch = fixture.cluster.delayNextProduceRequest();
+        origin.appendRecord(0, timestamp, 10);
+        fixture.advanceMillis(500);
+        formerOwner.process().pause();
+        fixture.startOwner();
+        copyRecords(0);
+        fixture.cluster.expireProducers();
+
+        deliverBatch.run();
+        fixture.advanceMillis(1_000);
+
+        expectDuplicates("clock-skew-expires-fence");
+    }
+
+    @Test
+    void copiesOldTimestampsWhileKafkaDoesNotCompleteAFence() {
+        fixture.cluster.getCoordinator().setMarkerDropFilter((id, partition) -> id.equals("__sitemirror.sink.north.0"));
+        fixture.startOwner();
+        fixture.advanceMillis(4_000);
+        copyRecords(1);
+
+        origin.appendRecord(0, 1_000, 10);
+        fixture.advanceMillis(60_000);
+
+        expectFailure("incomplete-fence-blocks-backfill", "copy of partition 0", fixture::assertCopiesComplete);
+    }
+
+    @Test
+    void exceptionInOnePartitionDoesNotEndTheWorker() {
+        fixture.readerDecorator = reader -> new ForwardingLogReader(reader) {
+            @Override
+            public LogCursor openCursor(
+                    TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
+                if (partition.partition() == 0) {
+                    throw new IllegalStateException("injected fault");
+                }
+                return super.openCursor(partition, position, isolation, listener);
+            }
+        };
+        fixture.startOwner();
+
+        expectFailure(
+                "exception-ends-each-owner",
+                "injected fault",
+                () -> assertThatCode(() -> fixture.advanceMillis(3_000)).doesNotThrowAnyException());
+    }
+
+    /** The origin's feed delivers the committed records of a transaction per partition, without its boundaries. */
+    @Test
+    void copiesHoldAllOrNoneOfATransaction() {
+        SinkFixture.Worker owner = fixture.startOwner();
+        fixture.advanceMillis(1_000);
+        fixture.getLog(1).setHealth(SimulatedLog.Health.LEADERLESS);
+        fixture.appendToAllPartitions(1);
+        fixture.advanceMillis(1_000);
+        owner.process().kill();
+
+        expectFailure(
+                "partial-transaction",
+                "records of partition 0",
+                () -> assertThat(fixture.getCopiedHeaders(0))
+                        .as("records of partition 0")
+                        .hasSameSizeAs(fixture.getCopiedHeaders(1)));
+    }
+
+    private void expectDuplicates(String slug) {
+        List<OriginHeader> headers = fixture.getCopiedHeaders(0);
+        assertThat(headers).containsAll(fixture.getExpectedHeaders(0));
+        expectFailure(slug, "duplicate", () -> assertThat(headers).doesNotHaveDuplicates());
+    }
+}
