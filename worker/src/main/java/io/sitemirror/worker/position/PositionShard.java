@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,12 @@ import org.jspecify.annotations.Nullable;
 public final class PositionShard implements ShardReader.Listener, ExchangeShard {
     /** Covers the default session timeout of 45 s, after which the coordinator has removed dead members itself. */
     private static final long RESTART_WINDOW_MS = 60_000;
+
+    /** A site whose last complete import is older than this may be dark. */
+    private static final long SILENCE_TIMEOUT_MS = 6_000;
+
+    /** Exceeds the interval of a connected site's idle updates. */
+    private static final long MAX_CONNECTED_SILENCE_MS = 3_000;
 
     private static final long EPOCH_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -276,6 +283,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         ShardReader reader = running.reader();
         ShardCommitter committer = running.committer();
         committer.runTick(importProgress::finishTransaction);
+        updateSilentSites();
         converter.convertCommits(conversionNanos, summary::checkGroup);
         conversionNanos = Math.max(conversionNanos, reader.getCaughtUpNanos());
         boolean merged = !committer.hasTransaction() && mergeCheckpoints(reader);
@@ -332,6 +340,16 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         }
     }
 
+    private void updateSilentSites() {
+        for (String site : state.getScope().configuredSites()) {
+            long silenceMs = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime()
+                    - Objects.requireNonNullElse(importProgress.getTranslatedNanos(site), startNanos));
+            boolean silent = silenceMs > SILENCE_TIMEOUT_MS
+                    && !site.equals(state.getScope().site());
+            state.presumedSeeds.setSilence(site, silent ? silenceMs : null);
+        }
+    }
+
     /** Puts a record of a new leader epoch into an idle log, or a successor would take the election for a restart. */
     private void checkLeaderEpoch(ShardReader reader) {
         // All shards ask in the same tick, and so in one request per broker.
@@ -361,6 +379,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
 
     private void onStateLoaded(StoredShardProgress storedProgress, Set<Long> producerIds) {
         progress = storedProgress;
+        state.recovery.setStoredWhileConnected(progress.getConnected());
         if (progress.getSweepTimeMs() != 0) {
             sweep = new ExpirySweep(state, scheduler, progress.getSweepTimeMs());
         }
@@ -442,6 +461,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                 .setResumeOffset(reader.getResumeOffset())
                 .setTimeMs(scheduler.getCurrentTimeMillis())
                 .setSweepTimeMs(sweep.getStartTimeMs())
+                .setConnected(getMaxSilenceMs() <= MAX_CONNECTED_SILENCE_MS)
                 .setCheckpointsReturned(progress.getCheckpointsReturned() || hasImportedAllSites())
                 .build();
         return progress;

@@ -7,6 +7,7 @@ import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** Partitions in which a group has no offset, because they are new or its offsets were deleted with a copy. */
 class SeedingTest extends PositionScenario {
+    private static final TopicPartition AUDIT = new TopicPartition("harbor.audit", 0);
+
     @Test
     void seedsPartitionsThatAreAddedWhileTheGroupsSiteIsDark() {
         east.joinGroup(GROUP, List.of(ORIGIN));
@@ -46,20 +49,49 @@ class SeedingTest extends PositionScenario {
     void seedsOnlyThoseNewTopicsWhoseNamesResembleASubscribedOne() {
         east.joinGroup(GROUP, List.of(ORIGIN));
         commitAndWait(east, 200);
-        east.stopSite();
-        TopicCatalog catalog = north.catalog.get();
-        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
-        for (String name : List.of("orders-eu", "audit")) {
-            OriginTopic origin = new OriginTopic("harbor", name, new Uuid(3, 3), 1, Map.of());
-            copies.put("harbor." + name, new RemoteTopic(origin, "harbor." + name, origin.topicId(), 1, 1 << 20, true));
-        }
-        north.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
-        mesh.advanceSeconds(3);
+
+        addCopies(north, "orders-eu", "audit");
+        mesh.advanceSeconds(10);
+
         assertThat(north.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.orders-eu", 0)))
                 .extracting(GroupRecord.OffsetCommit::offset)
                 .isEqualTo(north.getShift("harbor"));
-        assertThat(north.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.audit", 0)))
-                .isNull();
+        assertThat(north.coordinator.fetchOffset(GROUP, AUDIT)).isNull();
+    }
+
+    @Test
+    void seedsEveryTopicThatAppearsWhileTheGroupsSiteIsDarkExceptAtThatSite() {
+        createAuditTopicWhileEastIsDark();
+        assertThat(north.coordinator.fetchOffset(GROUP, AUDIT))
+                .extracting(GroupRecord.OffsetCommit::offset)
+                .isEqualTo(north.getShift("harbor"));
+
+        restartNorthAndRestoreEast();
+        assertThat(east.coordinator.fetchOffset(GROUP, AUDIT)).isNull();
+    }
+
+    @Test
+    void exportsAPresumedSeedOnceTheGroupSubscribesToItsTopic() {
+        createAuditTopicWhileEastIsDark();
+        north.coordinator.setSubscribedTopics(GROUP, List.of("orders", AUDIT.topic()));
+
+        restartNorthAndRestoreEast();
+
+        assertThat(east.coordinator.fetchOffset(GROUP, AUDIT)).isNotNull();
+    }
+
+    @Test
+    void presumedSeedIsLeftToExpireOnceTheDarkSiteHasReturned() {
+        createAuditTopicWhileEastIsDark();
+        restartNorthAndRestoreEast();
+        north.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(1)));
+        mesh.advanceSeconds(30);
+
+        north.coordinator.commitOffset(GROUP, AUDIT, null);
+        mesh.advanceSeconds(30);
+
+        assertThat(north.coordinator.fetchOffset(GROUP, AUDIT)).isNull();
+        assertPositions(200, 200, 200);
     }
 
     @Test
@@ -128,6 +160,32 @@ class SeedingTest extends PositionScenario {
                         .max()
                         .orElseThrow())
                 .isBetween(100_000, 600_000);
+    }
+
+    private void createAuditTopicWhileEastIsDark() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(east, 200);
+        east.stopSite();
+        mesh.advanceSeconds(1);
+        addCopies(north, "audit");
+        mesh.advanceSeconds(9);
+    }
+
+    private void restartNorthAndRestoreEast() {
+        north.killWorkers();
+        addCopies(east, "audit");
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+    }
+
+    private static void addCopies(SimulatedSite site, String... names) {
+        TopicCatalog catalog = site.catalog.get();
+        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
+        for (String name : names) {
+            OriginTopic origin = new OriginTopic("harbor", name, new Uuid(3, 3), 1, Map.of());
+            copies.put("harbor." + name, new RemoteTopic(origin, "harbor." + name, origin.topicId(), 1, 1 << 20, true));
+        }
+        site.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
     }
 
     private void recreateCopyAtEast() {

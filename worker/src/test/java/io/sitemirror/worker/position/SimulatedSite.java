@@ -49,7 +49,10 @@ final class SimulatedSite extends AbstractSite {
         public @Nullable OriginPosition toOrigin(TopicPartition partition, long offset, int leaderEpoch) {
             String origin = getOrigin(partition);
             long originOffset = offset - getShift(origin);
-            return originOffset > endOffsets.get(origin) ? null : new OriginPosition(TOPIC_ID, 0, originOffset);
+            long endOffset = endOffsets.get(origin);
+            return originOffset > endOffset + foreignRecordCount
+                    ? null
+                    : new OriginPosition(TOPIC_ID, 0, Math.min(originOffset, endOffset));
         }
 
         @Override
@@ -132,6 +135,9 @@ final class SimulatedSite extends AbstractSite {
 
     /** Whether such commits convert as after a confirmed log end. Otherwise they are pending. */
     boolean commitsBeyondEndKeepPosition;
+
+    /** How many records another replicator has appended to every partition. */
+    long foreignRecordCount;
 
     /** How long the first translation of each position is pending. */
     Duration lookupDelay = Duration.ZERO;

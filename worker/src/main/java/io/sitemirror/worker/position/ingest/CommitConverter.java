@@ -90,6 +90,18 @@ public final class CommitConverter {
             state.suspendPosition(position);
             return false;
         }
+        if (position.isCommitPossiblyForeign()) {
+            ConvertedCommit previous = offsets.convertCommit(
+                    position.partition, commit.offset() - 1, commit.leaderEpoch(), commit.timestampMs());
+            if (previous == null) {
+                state.suspendPosition(position);
+                return false;
+            }
+            if (previous.position().equals(converted.position())) {
+                state.discardForeignCommit(position);
+                return true;
+            }
+        }
         state.applyConversion(position, commit, converted);
         return true;
     }

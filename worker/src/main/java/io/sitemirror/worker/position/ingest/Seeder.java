@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -91,7 +92,23 @@ final class Seeder {
             if (!exceeded) {
                 seeds.forEach((partition, reason) -> seedPartition(group, partition, reason));
             }
+            if (group.included && hasCommit) {
+                state.presumedSeeds.findTopics(group).forEach(topic -> addPresumedSeeds(group, topic));
+            }
             onSeeded.accept(group);
+        }
+    }
+
+    private void addPresumedSeeds(GroupState group, String topic) {
+        for (int index = 0; !state.presumedSeeds.isFull(); index++) {
+            TopicPartition partition = new TopicPartition(topic, index);
+            if (!state.getScope().includesPartition(partition)) {
+                return;
+            }
+            if (!group.positions.containsKey(partition)) {
+                seedPartition(group, partition, Reason.INFERRED);
+                Optional.ofNullable(group.positions.get(partition)).ifPresent(state.presumedSeeds::addSeed);
+            }
         }
     }
 
@@ -227,6 +244,9 @@ final class Seeder {
             for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
                 TopicPartition partition = new TopicPartition(name, index);
                 PositionState position = group.positions.get(partition);
+                if (position != null) {
+                    state.presumedSeeds.confirmSeed(position);
+                }
                 if (position == null || needsSeed(position, reason, index >= firstNewIndex)) {
                     seeds.put(
                             partition,

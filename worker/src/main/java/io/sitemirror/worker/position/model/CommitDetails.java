@@ -15,20 +15,29 @@ import org.jspecify.annotations.Nullable;
  * @param exact see {@link ConvertedCommit}
  * @param gaps see {@link ConvertedCommit}
  * @param staleEpoch see {@link ConvertedCommit}; only the committing site uses it
+ * @param foreign whether another replicator has probably made the commit, so that any site's own commit is better
+ * @param compactedRun if this counts as a rewind only because unread commits were compacted, their run; otherwise 0
  */
 public record CommitDetails(
         @Nullable List<String> patterns,
         boolean exact,
         @Nullable List<OriginGap> gaps,
-        int staleEpoch) {
+        int staleEpoch,
+        boolean foreign,
+        long compactedRun) {
     public static final CommitDetails UNKNOWN = new CommitDetails(null, true, null);
 
     public CommitDetails(@Nullable List<String> patterns, boolean exact, @Nullable List<OriginGap> gaps) {
-        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH);
+        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, 0);
     }
 
     public CommitDetails withConversion(ConvertedCommit converted) {
-        return new CommitDetails(patterns, converted.exact(), converted.gaps(), converted.staleEpoch());
+        return new CommitDetails(
+                patterns, converted.exact(), converted.gaps(), converted.staleEpoch(), foreign, compactedRun);
+    }
+
+    public CommitDetails withCommitFacts(@Nullable List<String> newPatterns, boolean isForeign, long newCompactedRun) {
+        return new CommitDetails(newPatterns, exact, gaps, staleEpoch, isForeign, newCompactedRun);
     }
 
     static CommitDetails fromProto(CheckpointGeneration message) {
@@ -40,11 +49,13 @@ public record CommitDetails(
                                 .map(gap -> new OriginGap(decodePoint(gap.getStart()), decodePoint(gap.getEnd())))
                                 .toList()
                         : null,
-                message.hasStaleEpoch() ? message.getStaleEpoch() : OriginPosition.UNKNOWN_EPOCH);
+                message.hasStaleEpoch() ? message.getStaleEpoch() : OriginPosition.UNKNOWN_EPOCH,
+                message.getForeign(),
+                message.getCompactedRun());
     }
 
     void writeTo(CheckpointGeneration.Builder message) {
-        message.setInexact(!exact);
+        message.setInexact(!exact).setForeign(foreign).setCompactedRun(compactedRun);
         if (staleEpoch >= 0) {
             message.setStaleEpoch(staleEpoch);
         }

@@ -26,6 +26,16 @@ public record MergeResult(List<CheckpointVersion> winners, List<String> particip
         if (versions.size() <= 1) {
             return new MergeResult(versions, List.of());
         }
+        if (versions.stream().anyMatch(version -> version.details().foreign())
+                && versions.stream()
+                        .anyMatch(version -> version.kind() == CheckpointVersion.Kind.COMMIT
+                                && !version.details().foreign())) {
+            return of(
+                    versions.stream()
+                            .filter(version -> !version.details().foreign())
+                            .toList(),
+                    owner);
+        }
         List<CheckpointVersion> latest = findLatest(versions);
         List<CheckpointVersion> participants = findParticipants(versions, latest);
         if (participants.size() > 1) {
@@ -84,6 +94,27 @@ public record MergeResult(List<CheckpointVersion> winners, List<String> particip
         return isIndependent() && includesSite(site)
                 ? winners.stream().filter(winner -> winner.site().equals(site)).toList()
                 : winners;
+    }
+
+    /**
+     * Returns the winning commit among {@code checkpoints} by origin offsets, or null in a conflict or if there is none. Of
+     * two that have no order, it returns the first.
+     */
+    public @Nullable Checkpoint findCurrentCommit(List<Checkpoint> checkpoints) {
+        if (isIndependent() || getKind() != CheckpointVersion.Kind.COMMIT) {
+            return null;
+        }
+        return checkpoints.stream()
+                .filter(checkpoint -> includesSite(checkpoint.getSite()))
+                .reduce((first, second) -> {
+                    boolean sameRewinds = first.version()
+                            .lineage()
+                            .rewinds()
+                            .equals(second.version().lineage().rewinds());
+                    boolean preferred = sameRewinds ? second.isAtOrAfter(first) : first.isAtOrAfter(second);
+                    return preferred ? second : first;
+                })
+                .orElse(null);
     }
 
     private static int getRank(CheckpointVersion version) {

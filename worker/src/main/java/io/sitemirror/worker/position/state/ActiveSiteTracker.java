@@ -45,7 +45,7 @@ final class ActiveSiteTracker {
         }
     }
 
-    private void setLastActiveSite(GroupState group, boolean isLast) {
+    void setLastActiveSite(GroupState group, boolean isLast) {
         if (group.isLastActiveSite() != isLast) {
             group.setLastActiveSite(isLast);
             group.positions.values().forEach(state::requestStore);

@@ -27,6 +27,7 @@ public final class CheckpointRecovery {
 
     private final ShardState state;
     private boolean firstImportFinished;
+    private boolean storedWhileConnected;
 
     CheckpointRecovery(ShardState state) {
         this.state = state;
@@ -98,8 +99,43 @@ public final class CheckpointRecovery {
         }
     }
 
+    public void setStoredWhileConnected(boolean connected) {
+        storedWhileConnected = connected;
+    }
+
+    /** Returns whether the loaded state had the current checkpoints of all sites when it was stored. */
+    boolean wasStoredWhileConnected() {
+        return storedWhileConnected;
+    }
+
+    /**
+     * Lets the local run continue {@code received} if that follows compacted commits and has reached {@code previous}, on
+     * which the run started. If those commits had a rewind, their site has then repeated all that this one has not read.
+     */
+    void continueCompactedRun(PositionState position, @Nullable Checkpoint previous, Checkpoint received) {
+        Lineage lineage = position.getLineage();
+        if (previous == null
+                || previous.version().getRun() != received.version().details().compactedRun()
+                || !previous.version().lineage().equals(lineage)
+                || !received.isAtOrAfter(previous)
+                || !position.hasOwnCommit()
+                || position.hasOutdatedCheckpoints()) {
+            return;
+        }
+        CheckpointVersion own = position.findVersion(state.getScope().site());
+        if (own != null && own.continuesRun(previous.version()) && !own.declaresConflict()) {
+            state.withholdExport(position);
+            CheckpointVersion version = CheckpointVersion.startRun(
+                    position.getVersions(),
+                    own.site(),
+                    received.version().lineage().join(own.lineage()),
+                    state.getCurrentTimeMillis());
+            state.exportCommittedOffset(position, state.internVersion(version.withDetails(own.details())));
+        }
+    }
+
     /** Adds {@code remote} to the lineage of the committed offset, which is known to continue it. */
-    void continueLineage(PositionState position, Lineage remote) {
+    private void continueLineage(PositionState position, Lineage remote) {
         Lineage local = Objects.requireNonNullElse(position.getLineage(), Lineage.ROOT);
         Lineage lineage = local.join(remote);
         Checkpoint own = position.hasOwnCommit()

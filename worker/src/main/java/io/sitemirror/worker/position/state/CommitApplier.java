@@ -20,6 +20,9 @@ public final class CommitApplier {
     /** The offset of a commit whose conversion looks up the log end. */
     public static final long LOG_END_OFFSET = Long.MAX_VALUE;
 
+    /** The rewinds of one site within this time are taken for one reset of the group. */
+    private static final long MAX_RESET_DURATION_SECONDS = 10;
+
     private final ShardState state;
 
     public CommitApplier(ShardState state) {
@@ -66,6 +69,7 @@ public final class CommitApplier {
         if (explicitReset) {
             history.clearDisregardedTranslations();
         }
+        boolean resumed = !reset && resumesRun(position, commit);
         boolean disregarded = recordHistory(position, commit, timestampMs, timeMs);
         if (commit.offset() == position.getCommittedOffset() && !isRepetitionExported(position, commit)) {
             if (historyChanged || isActivityStored(position)) {
@@ -81,15 +85,25 @@ public final class CommitApplier {
         }
         boolean foreign = isForeignTranslation(position, commit);
         // An absent offset that has a lineage was compacted, possibly together with an unread rewind.
-        boolean rewind = (absent || reset || commit.offset() < position.getCommittedOffset()) && !foreign;
+        boolean rewind = (absent || reset || commit.offset() < position.getCommittedOffset()) && !foreign && !resumed;
+        if (position.hasOwnCommit() && !rewind) {
+            history.recordAdvance(commit.offset() - position.getCommittedOffset());
+        }
+        // After a rollback, MirrorMaker 2 commits only higher offsets, only for empty groups, and while no worker runs.
+        boolean possiblyForeign = resemblesReset
+                && state.isReplaying()
+                && commit.offset() > position.getCommittedOffset()
+                && state.getScope().isAfterAdoptedPrefix(position.partition, commit.offset());
         CheckpointVersion version = assignVersion(position, own, rewind, disregarded, foreign, timestampMs);
         CommitDetails details = version.details();
         // Compaction can remove the subscription that preceded a replayed commit.
         List<String> patterns = position.group.getTopicsToSeed().contains(position.partition.topic())
                 ? position.group.getPatterns()
                 : Objects.requireNonNullElse(own, version).details().patterns();
-        version =
-                state.internVersion(version.withDetails(new CommitDetails(patterns, details.exact(), details.gaps())));
+        long compactedRun =
+                absent && !reset && own != null && wasOnlyRun(position, own) ? own.getRun() : details.compactedRun();
+        version = state.internVersion(
+                version.withDetails(details.withCommitFacts(patterns, foreign && resemblesReset, compactedRun)));
         if (position.getUnclamped() != null) {
             position.setClampedEndOffset(position.getUnclamped().offset());
         }
@@ -100,6 +114,9 @@ public final class CommitApplier {
         position.addCommit(
                 new PositionState.LocalCommit(version, commit.offset(), commit.leaderEpoch(), metadata, timestampMs),
                 rewind);
+        if (possiblyForeign) {
+            position.markCommitPossiblyForeign();
+        }
         state.setCommittedOffset(position, commit.offset(), commit.metadata(), false);
         state.activeSites.recordLocalCommit(position);
     }
@@ -291,6 +308,10 @@ public final class CommitApplier {
         position.group.setOverriddenRewind(new GroupState.OverriddenRewind(
                 position.partition, merge.winners().get(0).site(), nowMs));
         overrideIdlePositions(position, nowMs - maxOverlapMs / 2);
+        position.group
+                .positions
+                .values()
+                .forEach(idle -> undoRewind(idle, merge.winners().get(0)));
         state.groupsToSeed.add(position.group);
         return CheckpointVersion.createAfter(
                 position.getVersions(), state.getScope().site(), Set.of(), timestampMs);
@@ -312,6 +333,29 @@ public final class CommitApplier {
         }
     }
 
+    /** An {@code assign()} consumer protects no idle partition, so its part of the {@code overridden} rewind has been committed. */
+    private void undoRewind(PositionState position, CheckpointVersion overridden) {
+        MergeResult merge = position.mergeVersions();
+        if (!position.isImported()
+                || position.isSubscribed()
+                || position.getUnconvertedCommit() != null
+                || merge.getKind() != CheckpointVersion.Kind.COMMIT
+                || !merge.winners().stream()
+                        .allMatch(winner -> winner.site().equals(overridden.site())
+                                && winner.isRewind()
+                                && Math.abs(winner.getRun() - overridden.getRun()) <= MAX_RESET_DURATION_SECONDS)) {
+            return;
+        }
+        List<Checkpoint> replaced = position.getCheckpoints();
+        replaced.removeIf(checkpoint -> merge.includesSite(checkpoint.getSite()));
+        MergeResult former =
+                MergeResult.of(replaced.stream().map(Checkpoint::version).toList(), null);
+        Checkpoint checkpoint = former.findCurrentCommit(replaced);
+        if (checkpoint != null) {
+            state.setLocalCheckpoint(position, state.createSupersedingCheckpoint(position, checkpoint));
+        }
+    }
+
     private CheckpointVersion declareConflict(PositionState position, Collection<String> otherSites, long timestampMs) {
         Set<String> sites = new HashSet<>(otherSites);
         sites.add(state.getScope().site());
@@ -326,6 +370,24 @@ public final class CommitApplier {
                 || (commit.leaderEpoch() < 0
                         && !position.hasCheckpoints()
                         && scope.isInAdoptedPrefix(position.partition, commit.offset()));
+    }
+
+    /** Returns whether {@code commit} is that of an {@code assign()} consumer that paused, and never read the translation. */
+    private static boolean resumesRun(PositionState position, GroupRecord.OffsetCommit commit) {
+        return position.isImported()
+                && !position.isSubscribed()
+                && commit.offset() < position.getCommittedOffset()
+                && position.getHistory().isContinuedBy(commit);
+    }
+
+    /** Returns whether no other site can have passed {@code own} before the commits that compaction has removed. */
+    private boolean wasOnlyRun(PositionState position, CheckpointVersion own) {
+        return state.isReplaying()
+                && state.recovery.wasStoredWhileConnected()
+                && !position.isRemovalPending()
+                && position.getVersions().stream()
+                        .allMatch(version -> version.equals(own)
+                                == (version.kind() == CheckpointVersion.Kind.COMMIT && !version.passive()));
     }
 
     private static boolean wasCommittedByMember(PositionState position) {

@@ -62,6 +62,7 @@ public final class ExpirySweep {
             // A seed has no committed offset whose expiry would retire it.
             state.retireLocalCheckpoint(position);
         }
+        state.presumedSeeds.retireSeed(position);
         boolean retired = position.getOpenCommitCount() == 0
                 && (position.isRemovalPending()
                         || position.getVersions().stream()

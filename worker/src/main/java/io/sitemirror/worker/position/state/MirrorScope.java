@@ -157,9 +157,18 @@ public record MirrorScope(
 
     /** Returns whether all records before {@code offset} are ones that another replicator wrote. */
     boolean isInAdoptedPrefix(TopicPartition partition, long offset) {
-        Topic topic = topics.get(partition.topic());
-        AdoptedPrefix prefix = topic == null ? null : topic.adoptedPrefixes().get(partition.partition());
+        AdoptedPrefix prefix = findAdoptedPrefix(partition);
         return prefix != null && offset <= prefix.copyEndOffset();
+    }
+
+    boolean isAfterAdoptedPrefix(TopicPartition partition, long offset) {
+        AdoptedPrefix prefix = findAdoptedPrefix(partition);
+        return prefix != null && offset > prefix.copyEndOffset();
+    }
+
+    private @Nullable AdoptedPrefix findAdoptedPrefix(TopicPartition partition) {
+        Topic topic = topics.get(partition.topic());
+        return topic == null ? null : topic.adoptedPrefixes().get(partition.partition());
     }
 
     public boolean startsAtLatest(String group) {

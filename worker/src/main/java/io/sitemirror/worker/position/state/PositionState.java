@@ -81,6 +81,9 @@ public final class PositionState {
     /** Whether the group has started again since its offset was deleted, so that other sites must not keep theirs. */
     private boolean seedDue;
 
+    /** Whether the local checkpoint is one of the {@link PresumedSeeds}. */
+    private boolean seedPresumed;
+
     // The remaining fields are not stored.
 
     /** Null once the position is removed. */
@@ -128,6 +131,10 @@ public final class PositionState {
     private boolean replayChecked;
 
     private boolean refreshDue;
+
+    /** Whether the last commit is another replicator's if it follows a record that workers did not copy. */
+    private boolean commitPossiblyForeign;
+
     private TranslationState translationState = TranslationState.NONE;
 
     /** The site of the current checkpoint, or empty. */
@@ -231,6 +238,14 @@ public final class PositionState {
 
     public boolean hasOutdatedCheckpoints() {
         return checkpointsOutdated;
+    }
+
+    public boolean isCommitPossiblyForeign() {
+        return commitPossiblyForeign;
+    }
+
+    void markCommitPossiblyForeign() {
+        commitPossiblyForeign = true;
     }
 
     public boolean isRefreshDue() {
@@ -382,7 +397,7 @@ public final class PositionState {
 
     /** Returns whether the local checkpoint may be sent to other sites. */
     public boolean isExportable() {
-        return unstoredVersionCount == 0 && !localCheckpointOutdated;
+        return unstoredVersionCount == 0 && !localCheckpointOutdated && !seedPresumed;
     }
 
     /** Returns whether the record at {@code offset} is later than the one that set the committed offset. */
@@ -428,6 +443,7 @@ public final class PositionState {
                 .setRetirementTimeMs(retirementTimeMs)
                 .setRemovalPending(removalPending)
                 .setSeedDue(seedDue)
+                .setSeedPresumed(seedPresumed)
                 .setLastActiveSite(group.isLastActiveSite())
                 .setCheckpointsOutdated(checkpointsOutdated));
     }
@@ -452,6 +468,7 @@ public final class PositionState {
         retirementTimeMs = stored.getRetirementTimeMs();
         removalPending = stored.getRemovalPending();
         seedDue = stored.getSeedDue();
+        seedPresumed = stored.getSeedPresumed();
         group.setLastActiveSite(stored.getLastActiveSite());
         checkpointsOutdated = stored.getCheckpointsOutdated();
         checkpoints.forEach(this::putCheckpoint);
@@ -465,6 +482,7 @@ public final class PositionState {
         if (rewind || earlierUnconvertedCommit == null) {
             earlierUnconvertedCommit = rewind ? null : unconvertedCommit;
         }
+        commitPossiblyForeign = false;
         unconvertedCommit = commit;
         lineage = commit.version().lineage();
         replayChecked = false;
@@ -546,6 +564,14 @@ public final class PositionState {
 
     void setRemovalPending(boolean pending) {
         removalPending = pending;
+    }
+
+    boolean isSeedPresumed() {
+        return seedPresumed;
+    }
+
+    void setSeedPresumed(boolean presumed) {
+        seedPresumed = presumed;
     }
 
     void setSeedDue(boolean due) {

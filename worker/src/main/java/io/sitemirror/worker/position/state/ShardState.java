@@ -47,6 +47,7 @@ public final class ShardState {
     public final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
     public final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
     public final CheckpointRecovery recovery = new CheckpointRecovery(this);
+    public final PresumedSeeds presumedSeeds = new PresumedSeeds(this);
     final ActiveSiteTracker activeSites = new ActiveSiteTracker(this);
     private final List<PositionState> versionsToStore = new ArrayList<>();
     private final List<PositionState> requiredStores = new ArrayList<>();
@@ -61,6 +62,7 @@ public final class ShardState {
     private final Map<String, Long> creationTimesMs = new HashMap<>();
 
     private int positionCount;
+    private boolean replayFinished;
     private MirrorScope scope;
     private @Nullable CheckpointVersion lastVersion;
 
@@ -86,8 +88,13 @@ public final class ShardState {
 
     /** Ends the replay of a takeover, and evaluates every position. */
     public void finishReplay() {
+        replayFinished = true;
         groups.values().forEach(group -> group.positions.values().forEach(PositionState::finishReplay));
         setScope(scope);
+    }
+
+    boolean isReplaying() {
+        return !replayFinished;
     }
 
     /** Applies {@code newScope} and evaluates every position again. */
@@ -200,6 +207,9 @@ public final class ShardState {
             position.group.addRestoredTopic(position.partition.topic());
         }
         activeSites.recordRestoredPosition(position);
+        if (position.isSeedPresumed() && position.mergeVersions().getKind() == CheckpointVersion.Kind.SEED) {
+            presumedSeeds.addSeed(position);
+        }
         if (position.isImported()) {
             recovery.recordTranslation(position);
         }
@@ -234,6 +244,7 @@ public final class ShardState {
         position.group.removePosition(position);
         seededPositions.remove(position);
         recovery.removePosition(position);
+        presumedSeeds.removeSeed(position);
         positionCount--;
         positionsByPartition.computeIfPresent(position.partition, (partition, positions) -> {
             positions.remove(position);
@@ -399,6 +410,17 @@ public final class ShardState {
         recovery.resumeRecovery(position);
     }
 
+    /** Treats the unconverted commit as an outdated translation, because another replicator made it. */
+    public void discardForeignCommit(PositionState position) {
+        position.discardUnconvertedCommits();
+        position.markCommitOutdated();
+        position.setLineage(
+                CheckpointVersion.joinLineages(position.mergeVersions().getCandidates(scope.site())));
+        activeSites.setLastActiveSite(position.group, false);
+        positionsToExport.add(position);
+        markChanged(position);
+    }
+
     /** Applies the expiry or deletion of the committed offset, which {@link #confirmTopic} completes. */
     public void applyRemoval(PositionState position) {
         position.group.clearFormerSubscription();
@@ -457,34 +479,16 @@ public final class ShardState {
         if (last != null
                 && position.getCheckpoints().stream()
                         .anyMatch(other -> !other.getSite().equals(scope.site()))) {
-            setLocalCheckpoint(
-                    position,
-                    last.withVersion(internVersion(createSupersedingVersion(position)
-                            .withDetails(last.version().details())
-                            .toRetired())));
+            setLocalCheckpoint(position, createSupersedingCheckpoint(position, last));
         }
         retireLocalCheckpoint(position);
     }
 
-    /** Returns the current commit of a group that last ran at this site and is in no conflict, otherwise null. */
-    private @Nullable Checkpoint findFinalCheckpoint(PositionState position) {
-        MergeResult merge = position.mergeVersions();
-        if (!position.group.isLastActiveSite()
-                || merge.isIndependent()
-                || merge.getKind() != CheckpointVersion.Kind.COMMIT) {
-            return null;
-        }
-        return position.getCheckpoints().stream()
-                .filter(checkpoint -> merge.includesSite(checkpoint.getSite()))
-                .reduce((first, second) -> {
-                    boolean sameRewinds = first.version()
-                            .lineage()
-                            .rewinds()
-                            .equals(second.version().lineage().rewinds());
-                    boolean preferred = sameRewinds ? second.isAtOrAfter(first) : first.isAtOrAfter(second);
-                    return preferred ? second : first;
-                })
-                .orElse(null);
+    /** Returns the current commit if the group last ran at this site, otherwise null. */
+    private static @Nullable Checkpoint findFinalCheckpoint(PositionState position) {
+        return position.group.isLastActiveSite()
+                ? position.mergeVersions().findCurrentCommit(position.getCheckpoints())
+                : null;
     }
 
     /** Applies the consequences of {@code merge} that do not depend on offsets. */
@@ -563,6 +567,7 @@ public final class ShardState {
         position.putRemoteCheckpoint(checkpoint);
         if (!version.site().equals(scope.site())) {
             activeSites.recordRemoteChange(position, previous, checkpoint);
+            recovery.continueCompactedRun(position, previous, checkpoint);
         }
         markChanged(position);
     }
@@ -571,6 +576,10 @@ public final class ShardState {
         Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
         if (previous == null || !previous.version().equals(checkpoint.version())) {
             requireStore(position);
+        }
+        if (previous == null
+                || previous.version().getRun() != checkpoint.version().getRun()) {
+            presumedSeeds.removeSeed(position);
         }
         position.putLocalCheckpoint(checkpoint);
         position.group.exportNanos = clock.getNanoTime();
@@ -583,7 +592,8 @@ public final class ShardState {
         position.discardUnconvertedCommits();
         Checkpoint local = position.findCheckpoint(scope.site());
         if (local != null && local.version().kind() != CheckpointVersion.Kind.RETIRED) {
-            setLocalCheckpoint(position, local.toRetired());
+            setLocalCheckpoint(
+                    position, local.withVersion(internVersion(local.version().toRetired())));
         }
     }
 
@@ -659,6 +669,16 @@ public final class ShardState {
         markChanged(position);
     }
 
+    List<String> findTopicsCreatedSince(long timeMs) {
+        return timeMs == Long.MAX_VALUE
+                ? List.of()
+                : creationTimesMs.entrySet().stream()
+                        .filter(entry -> entry.getValue() >= timeMs)
+                        .map(Map.Entry::getKey)
+                        .sorted()
+                        .toList();
+    }
+
     public int getSeedCount() {
         return seededPositions.size();
     }
@@ -681,6 +701,12 @@ public final class ShardState {
     void withholdExport(PositionState position) {
         position.addUnstoredVersions(1);
         versionsToStore.add(position);
+    }
+
+    /** Returns the position of {@code checkpoint} in a version of this site that supersedes all others. */
+    Checkpoint createSupersedingCheckpoint(PositionState position, Checkpoint checkpoint) {
+        return checkpoint.withVersion(internVersion(createSupersedingVersion(position)
+                .withDetails(checkpoint.version().details())));
     }
 
     private CheckpointVersion createSupersedingVersion(PositionState position) {

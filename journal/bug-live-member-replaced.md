@@ -1,0 +1,11 @@
+# A translation replaced the offset of a live member
+
+**Found by** the position simulation, in 12 of 100,000 seeds.
+
+**Cause.** A coordinator's failover while the shard has no owner looks like a site's restart, so the members were presumed dead. Any late checkpoint then replaced an idle partition's offset.
+
+**Fix.** They are presumed dead only if a new run has begun at another site, or one continues the local run.
+
+**Test.** `CommitClassificationTest.coordinatorFailoverWithoutWorkersReplacesNoOffsetOfAMember`
+
+**What remains.** A group that runs at two sites at once during such a failover. Dead members of a group that has not moved protect their offsets until their session expires.

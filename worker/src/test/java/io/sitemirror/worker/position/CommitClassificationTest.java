@@ -1,0 +1,171 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits that resemble a rewind, and members that resemble dead ones. */
+class CommitClassificationTest extends CommitScenario {
+    /** The foreign records repeat the copied ones, so the commit is neither behind nor ahead of the group. */
+    @ParameterizedTest
+    @ValueSource(longs = {550, 1_000})
+    void commitOfMirrorMakerDuringARollbackMovesNoSite(long position) {
+        rollBackMigrationAtEast();
+        north.commitPosition(GROUP, ORIGIN, position);
+        east.coordinator.resetOffset(GROUP, east.getPartition(ORIGIN), east.getShift(ORIGIN) + 700);
+
+        east.restoreWorkers();
+        mesh.advanceSeconds(15);
+
+        assertPositions(position, Math.min(position, 600), position);
+    }
+
+    /** MirrorMaker 2 never lowers a synced offset, so it can predate a reset at the group's source. */
+    @Test
+    void offsetThatMirrorMakerSyncedBeforeTheAdoptionMovesNoGroupForward() {
+        rollBackMigrationAtEast();
+        east.coordinator.resetOffset("other", east.getPartition(ORIGIN), east.getShift(ORIGIN) + 60);
+        east.coordinator.resetOffset("local", east.getPartition(ORIGIN), east.getShift(ORIGIN) + 60);
+        north.commitPosition("other", ORIGIN, 10);
+
+        east.restoreWorkers();
+        mesh.advanceSeconds(15);
+
+        assertThat(mesh.sites).map(site -> site.fetchPosition("other", ORIGIN)).containsOnly(10L);
+        assertThat(mesh.sites).map(site -> site.fetchPosition("local", ORIGIN)).containsOnly(60L);
+    }
+
+    @Test
+    void overriddenRewindIsUndoneInAnIdlePartitionOfAnAssignConsumer() {
+        configureGroups("max-overlap: 10s");
+        north.commitPosition(GROUP, "east", 50);
+        mesh.advanceSeconds(12);
+        north.commitPosition(GROUP, "east", 51);
+        east.commitPosition(GROUP, "east", 0);
+        east.commitPosition(GROUP, ORIGIN, 0);
+
+        for (long offset = 52; offset < 62; offset++) {
+            mesh.advanceSeconds(2);
+            north.commitPosition(GROUP, "east", offset);
+        }
+
+        assertThat(north.getProblemKinds()).containsExactly("position_rewind_overridden");
+        assertPositions(100, 100, 100);
+    }
+
+    @Test
+    void resetToACopiedRecordDuringARollbackIsARewind() {
+        rollBackMigrationAtEast();
+        north.commitPosition(GROUP, ORIGIN, 1_000);
+        east.coordinator.resetOffset(GROUP, east.getPartition(ORIGIN), east.getShift(ORIGIN) + 500);
+
+        east.restoreWorkers();
+        mesh.advanceSeconds(15);
+
+        assertPositions(500, 500, 500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {120, 128})
+    void lateCommitOfASuspendedAssignConsumerIsNoRewind(long position) {
+        moveToEastWhileSuspended();
+
+        commitAndWait(north, position);
+        mesh.advanceSeconds(10);
+
+        assertPositions(900, 900, 900);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {119, 500})
+    void otherBackwardCommitOfAnAssignConsumerIsARewind(long position) {
+        moveToEastWhileSuspended();
+
+        commitAndWait(north, position);
+        mesh.advanceSeconds(10);
+
+        assertPositions(position, position, position);
+    }
+
+    @Test
+    void compactedCommitsOfAFormerSiteAreNoRewind() {
+        compactAfterMoveToEast(150);
+
+        assertPositions(900, 900, 900);
+    }
+
+    @Test
+    void compactedCommitBelowTheLastExportedOneIsARewind() {
+        compactAfterMoveToEast(120);
+
+        assertPositions(120, 120, 120);
+    }
+
+    @Test
+    void coordinatorFailoverWithoutWorkersReplacesNoOffsetOfAMember() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(2);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(12);
+        east.killWorkers();
+        east.coordinator.getLog(GroupRecord.TOPIC, GROUP).electLeader();
+        commitAndWait(north, 110);
+        mesh.advanceSeconds(10);
+
+        east.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(100);
+    }
+
+    /** North has exported 130 when its workers stop. */
+    private void compactAfterMoveToEast(long lastPosition) {
+        mesh.advanceSeconds(62);
+        north.commitPosition(GROUP, ORIGIN, 130);
+        mesh.advanceSeconds(1);
+        north.killWorkers();
+        north.commitPosition(GROUP, ORIGIN, lastPosition - 5);
+        north.commitPosition(GROUP, ORIGIN, lastPosition);
+        commitAndWait(east, 900);
+        north.commitPosition("billing-1", ORIGIN, 1);
+        north.coordinator.compactLog(GROUP);
+        mesh.advanceSeconds(10);
+        north.restoreWorkers();
+        mesh.advanceSeconds(15);
+    }
+
+    private void moveToEastWhileSuspended() {
+        commitAndWait(north, 110);
+        commitAndWait(north, 120);
+        commitAndWait(east, 900);
+        mesh.advanceSeconds(12);
+        restartWorkers(north);
+        assertPositions(900, 900, 900);
+    }
+
+    private void rollBackMigrationAtEast() {
+        east.killWorkers();
+        TopicCatalog catalog = east.catalog.get();
+        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
+        copies.compute(
+                "north.orders",
+                (name, copy) -> copy.withAdoptedPrefixes(Map.of(
+                        0,
+                        new AdoptedPrefix(
+                                east.getShift(ORIGIN) + 60,
+                                new OriginPosition(copy.origin().topicId(), 0, 60)))));
+        east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
+        east.setEndOffset(ORIGIN, 600);
+        east.foreignRecordCount = 500;
+    }
+}
