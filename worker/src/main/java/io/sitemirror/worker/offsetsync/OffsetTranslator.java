@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.proto.EndedEpoch;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
@@ -52,6 +53,13 @@ public interface OffsetTranslator {
     default @Nullable List<OriginGap> findGaps(TopicPartition partition) {
         return List.of();
     }
+
+    /** Returns this worker's evidence about recent leader changes, for {@link #mergeEndedEpochs} at its peers. */
+    default List<EndedEpoch> listEndedEpochs() {
+        return List.of();
+    }
+
+    default void mergeEndedEpochs(List<EndedEpoch> endedEpochs) {}
 
     /** Converts the offset after a record of {@code leaderEpoch}, which is -1 if it is unknown. */
     @Nullable

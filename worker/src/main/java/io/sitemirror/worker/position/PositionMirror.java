@@ -42,6 +42,13 @@ final class PositionMirror {
     private static final Duration EARLY_TICK_DELAY = Duration.ofMillis(5);
 
     private static final long DARK_SITE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** After a longer pause, the worker may have missed a leader change. */
+    private static final long MAX_TICK_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** A peer notices the latest leader change only with its next sample. */
+    private static final Duration EPOCH_REFETCH_DELAY = Duration.ofSeconds(6);
+
     private static final Duration MAX_REFRESH_INTERVAL = Duration.ofHours(1);
 
     /** One position that cannot be translated delays readiness no longer than this. It keeps raising the age. */
@@ -82,6 +89,7 @@ final class PositionMirror {
     private Duration refreshInterval = MAX_REFRESH_INTERVAL;
     private List<WorkerInfo> localOwners = List.of();
     private @Nullable Cancellable earlyTick;
+    private long tickNanos;
     private boolean catalogLoaded;
     private boolean shardsEnabled;
     private volatile List<CheckpointStatus> status = List.of();
@@ -101,6 +109,7 @@ final class PositionMirror {
         this.catalog = catalog;
         scheduler = context.scheduler();
         startTimeMs = scheduler.getCurrentTimeMillis();
+        tickNanos = scheduler.getNanoTime();
         supervisor = new ShardSupervisor(
                 context,
                 membership,
@@ -202,7 +211,13 @@ final class PositionMirror {
 
     private void runTick() {
         List<WorkerInfo> owners = getOwners(site);
-        if (shardsEnabled && catalogLoaded && !owners.equals(localOwners)) {
+        boolean ownersChanged = shardsEnabled && catalogLoaded && !owners.equals(localOwners);
+        if (ownersChanged || scheduler.getNanoTime() - tickNanos > MAX_TICK_DELAY_NANOS) {
+            fetchEndedEpochs();
+            scheduler.schedule(EPOCH_REFETCH_DELAY, this::fetchEndedEpochs);
+        }
+        tickNanos = scheduler.getNanoTime();
+        if (ownersChanged) {
             localOwners = owners;
             supervisor.setOwners(owners);
         }
@@ -232,6 +247,15 @@ final class PositionMirror {
                 .map(entry -> updateStatus(entry.getKey(), entry.getValue(), assignedShards))
                 .toList();
         positionsBehind = checkImportDelays(assignedShards);
+    }
+
+    private void fetchEndedEpochs() {
+        SiteAssignment assignment = membership.getAssignments().get().get(site);
+        if (assignment != null) {
+            server.fetchEndedEpochs(assignment.workers().stream()
+                    .filter(worker -> !worker.equals(membership.getSelf()))
+                    .toList());
+        }
     }
 
     private boolean checkImportDelays(List<PositionShard> shards) {

@@ -16,6 +16,7 @@ import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
+import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.io.IOException;
@@ -68,6 +69,11 @@ final class PositionsServer implements Requests.Handler {
         }
         if (request.getRecreatedCopiesCount() > 0 && peerSite.equals(site)) {
             return CompletableFuture.completedFuture(encodeResponse(describeRefills(request)));
+        }
+        if (request.getEndedEpochs() && peerSite.equals(site)) {
+            return CompletableFuture.completedFuture(encodeResponse(PositionsResponse.newBuilder()
+                    .addAllEndedEpochs(context.offsets().listEndedEpochs())
+                    .build()));
         }
         try {
             Predicate<String> selector =
@@ -140,13 +146,31 @@ final class PositionsServer implements Requests.Handler {
                 .map(name -> querySite(name, request)));
     }
 
+    /** Asks up to two of {@code peers} about the leader changes that this worker may have missed. */
+    void fetchEndedEpochs(List<WorkerInfo> peers) {
+        byte[] request = PositionsRequest.newBuilder()
+                .setForwarded(true)
+                .setEndedEpochs(true)
+                .build()
+                .toByteArray();
+        peers.stream()
+                .map(WorkerInfo::address)
+                .distinct()
+                .limit(2)
+                .forEach(address -> FaultHandler.guardStage(decodeResponse(sendLocalRequest(address, request))
+                        .thenAcceptAsync(
+                                response -> context.offsets().mergeEndedEpochs(response.getEndedEpochsList()),
+                                context.scheduler())));
+    }
+
     /** Queries the local position owners on the scheduler's thread, which only small responses may occupy. */
     CompletableFuture<PositionsResponse> queryLocalOwners(PositionsRequest request) {
-        return querySite(
-                site,
-                request,
-                (address, bytes) -> Requests.send(
-                        context.scheduler(), transport, site, address, Service.POSITIONS, bytes, FORWARD_TIMEOUT));
+        return querySite(site, request, this::sendLocalRequest);
+    }
+
+    private CompletableFuture<byte[]> sendLocalRequest(HostPort address, byte[] request) {
+        return Requests.send(
+                context.scheduler(), transport, site, address, Service.POSITIONS, request, FORWARD_TIMEOUT);
     }
 
     private CompletableFuture<PositionsResponse> querySite(String name, PositionsRequest request) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.proto.EndedEpoch;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
@@ -88,6 +89,29 @@ class StaleLeaderEpochTest extends SyncScenario {
         appendOriginRecords(100);
 
         assertThat(convertAtSink(150)).isEqualTo(new ConvertedCommit(createPosition(150), false, null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newWorkerJudgesAnEpochByThePeersSamples(boolean truncated) {
+        appendOriginRecords(150);
+        site.advanceSeconds(6);
+        if (truncated) {
+            origin.truncate(100);
+        } else {
+            origin.electLeader();
+        }
+        appendOriginRecords(100);
+        sink.requestUpdate();
+        site.advanceSeconds(1);
+        List<EndedEpoch> endedEpochs = sink.translator.listEndedEpochs();
+
+        sink = site.startWorker();
+        sink.epochMonitor.start(site.catalog);
+        site.advanceSeconds(1);
+        sink.translator.mergeEndedEpochs(endedEpochs);
+
+        assertThat(convertAtSink(180).exact()).isEqualTo(!truncated);
     }
 
     @Test

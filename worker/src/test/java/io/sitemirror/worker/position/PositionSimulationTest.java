@@ -19,8 +19,7 @@ public class PositionSimulationTest {
     /** By seed, the open defects that journal/position-simulation.md lists. {@link #main} exempts none. */
     private static final Map<Long, Set<Oracle>> KNOWN_VIOLATIONS = Map.of(
             245L, Set.of(Oracle.REPORTED_AGE),
-            475L, Set.of(Oracle.REPORTED_AGE),
-            898L, Set.of(Oracle.BOUNDED_REPEATS, Oracle.REPORTED_AGE, Oracle.REPORTED_STATE));
+            475L, Set.of(Oracle.REPORTED_AGE));
 
     /** Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed and the count. */
     public static void main(String[] arguments) {

@@ -33,6 +33,28 @@ class StaleEpochRestartTest {
         commitAndAssertTranslation(site);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void workerThatMissedTheElectionUsesItsPeersSamples(boolean restarts) {
+        CopyingSite site = mesh.getSite("north");
+        site.addPartition(PARTITION.topic());
+        mesh.advanceSeconds(15);
+        if (restarts) {
+            site.workers.get(0).process.kill();
+        } else {
+            site.workers.get(0).process.pause();
+        }
+        mesh.advanceSeconds(15);
+        site.findLog(PARTITION).log.electLeader();
+        mesh.advanceSeconds(10);
+        site.restoreWorkers();
+        mesh.advanceSeconds(5);
+        site.workers.get(1).process.kill();
+        mesh.advanceSeconds(10);
+
+        commitAndAssertTranslation(site);
+    }
+
     private void commitAndAssertTranslation(CopyingSite site) {
         NumberedLog log = site.findLog(PARTITION);
         int index = log.getEndIndex();

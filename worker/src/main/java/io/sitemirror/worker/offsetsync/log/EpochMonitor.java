@@ -1,16 +1,22 @@
 package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.proto.EndedEpoch;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EpochMonitor {
     static final int MAX_EPOCH_COUNT = 8;
+
+    /** Keeps a response below the message size limit. */
+    private static final int MAX_SHARED_EPOCH_COUNT = 10_000;
+
+    /** Twice the time after which {@link CommitEpochCheck} needs no samples. */
+    private static final long MAX_SHARED_AGE_MS = Duration.ofMinutes(10).toMillis();
 
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
 
@@ -34,7 +46,14 @@ public final class EpochMonitor {
      * @param sampledUntilEnd whether sampling was uninterrupted when the epoch ended
      * @param endedByMs when this worker first saw a later epoch
      */
-    record Observation(long reachedOffset, boolean sampledUntilEnd, long endedByMs) {}
+    record Observation(long reachedOffset, boolean sampledUntilEnd, long endedByMs) {
+        Observation merge(Observation other) {
+            return new Observation(
+                    Math.max(reachedOffset, other.reachedOffset),
+                    sampledUntilEnd || other.sampledUntilEnd,
+                    Math.min(endedByMs, other.endedByMs));
+        }
+    }
 
     private final Scheduler scheduler;
     private final LogReader reader;
@@ -55,6 +74,33 @@ public final class EpochMonitor {
             scheduler.scheduleRepeatedly(
                     SAMPLE_INTERVAL, () -> histories.values().forEach(PartitionHistory::sampleLogEnd));
         });
+    }
+
+    /** Returns what this worker knows about the epochs that have ended recently. */
+    public List<EndedEpoch> listEndedEpochs() {
+        List<EndedEpoch> result = new ArrayList<>();
+        for (PartitionHistory history : histories.values()) {
+            if (result.size() < MAX_SHARED_EPOCH_COUNT && history.epochs.size() + history.peerObservations.size() > 1) {
+                history.addEndedEpochs(result);
+            }
+        }
+        return result;
+    }
+
+    /** Adds what other workers saw, possibly while this one was down or paused. */
+    public void mergeEndedEpochs(List<EndedEpoch> endedEpochs) {
+        for (EndedEpoch ended : endedEpochs) {
+            PartitionHistory history = histories.get(new TopicIdPartition(
+                    TopicIds.fromProto(ended.getTopicId()), ended.getPartition(), ended.getTopic()));
+            if (history != null) {
+                history.mergeObservation(
+                        ended.getLeaderEpoch(),
+                        new Observation(
+                                ended.getReachedOffset(),
+                                ended.getSampledUntilEnd(),
+                                scheduler.getCurrentTimeMillis() - ended.getAgeMs()));
+            }
+        }
     }
 
     Observation getObservation(TopicIdPartition partition, int leaderEpoch) {
@@ -118,6 +164,7 @@ public final class EpochMonitor {
     private final class PartitionHistory {
         private final TopicIdPartition partition;
         private final NavigableMap<Integer, EpochSamples> epochs = new TreeMap<>();
+        private final NavigableMap<Integer, Observation> peerObservations = new TreeMap<>();
         private long updateNanos;
         private int requestedEpoch = -1;
         private @Nullable Cancellable lookup;
@@ -131,9 +178,37 @@ public final class EpochMonitor {
             EpochSamples samples = epochs.get(leaderEpoch);
             Map.Entry<Integer, EpochSamples> next = epochs.higherEntry(leaderEpoch);
             long endedByMs = next == null ? Long.MAX_VALUE : next.getValue().firstSeenMs;
-            return samples == null
+            Observation own = samples == null
                     ? new Observation(0, false, endedByMs)
                     : new Observation(samples.reachedOffset, samples.recent, endedByMs);
+            return own.merge(peerObservations.getOrDefault(leaderEpoch, own));
+        }
+
+        void mergeObservation(int leaderEpoch, Observation observation) {
+            peerObservations.merge(leaderEpoch, observation, Observation::merge);
+            if (peerObservations.size() > MAX_EPOCH_COUNT) {
+                peerObservations.pollFirstEntry();
+            }
+        }
+
+        void addEndedEpochs(List<EndedEpoch> result) {
+            Set<Integer> knownEpochs = new TreeSet<>(epochs.keySet());
+            knownEpochs.addAll(peerObservations.keySet());
+            long nowMs = scheduler.getCurrentTimeMillis();
+            for (int leaderEpoch : knownEpochs) {
+                Observation observation = getObservation(leaderEpoch);
+                if (observation.endedByMs() <= nowMs && nowMs - observation.endedByMs() <= MAX_SHARED_AGE_MS) {
+                    result.add(EndedEpoch.newBuilder()
+                            .setTopic(partition.topic())
+                            .setTopicId(TopicIds.toProto(partition.topicId()))
+                            .setPartition(partition.partition())
+                            .setLeaderEpoch(leaderEpoch)
+                            .setReachedOffset(observation.reachedOffset())
+                            .setSampledUntilEnd(observation.sampledUntilEnd())
+                            .setAgeMs(nowMs - observation.endedByMs())
+                            .build());
+                }
+            }
         }
 
         void sampleLogEnd() {

@@ -14,6 +14,7 @@ import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
+import io.sitemirror.worker.proto.EndedEpoch;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -140,6 +141,16 @@ public final class SiteTranslator implements OffsetTranslator {
             TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? null : translator.toLocal(position, gaps);
+    }
+
+    @Override
+    public List<EndedEpoch> listEndedEpochs() {
+        return epochMonitor.listEndedEpochs();
+    }
+
+    @Override
+    public void mergeEndedEpochs(List<EndedEpoch> endedEpochs) {
+        epochMonitor.mergeEndedEpochs(endedEpochs);
     }
 
     @Override
