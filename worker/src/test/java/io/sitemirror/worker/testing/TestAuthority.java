@@ -27,7 +27,20 @@ public final class TestAuthority {
 
     private final X500Name name = new X500Name("CN=authority-" + UUID.randomUUID());
     private final KeyPair keys = generateKeys();
-    private final X509CertificateHolder certificate = signCertificate(name, keys, DEFAULT_VALIDITY);
+    private final X509CertificateHolder certificate;
+
+    public TestAuthority() {
+        certificate = signCertificate(name, keys, DEFAULT_VALIDITY, true);
+    }
+
+    private TestAuthority(TestAuthority issuer, Duration validity) {
+        certificate = issuer.signCertificate(name, keys, validity, true);
+    }
+
+    /** Returns an authority whose certificate follows those that it issues. */
+    public TestAuthority createIntermediate(Duration validity) {
+        return new TestAuthority(this, validity);
+    }
 
     /** Writes {@code ca.pem}. */
     public static void writeBundle(Path directory, TestAuthority... authorities) throws IOException {
@@ -47,12 +60,17 @@ public final class TestAuthority {
         KeyPair siteKeys = generateKeys();
         try (JcaPEMWriter certificateWriter = new JcaPEMWriter(Files.newBufferedWriter(directory.resolve("site.pem")));
                 JcaPEMWriter keyWriter = new JcaPEMWriter(Files.newBufferedWriter(directory.resolve("site-key.pem")))) {
-            certificateWriter.writeObject(signCertificate(new X500Name("O=Test,CN=" + site), siteKeys, validity));
+            certificateWriter.writeObject(
+                    signCertificate(new X500Name("O=Test,CN=" + site), siteKeys, validity, false));
+            if (!certificate.getIssuer().equals(name)) {
+                certificateWriter.writeObject(certificate);
+            }
             keyWriter.writeObject(new JcaPKCS8Generator(siteKeys.getPrivate(), null));
         }
     }
 
-    private X509CertificateHolder signCertificate(X500Name subject, KeyPair subjectKeys, Duration validity) {
+    private X509CertificateHolder signCertificate(
+            X500Name subject, KeyPair subjectKeys, Duration validity, boolean authority) {
         Instant now = Instant.now();
         try {
             return new JcaX509v3CertificateBuilder(
@@ -62,7 +80,7 @@ public final class TestAuthority {
                             Date.from(now.plus(validity)),
                             subject,
                             subjectKeys.getPublic())
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(subject.equals(name)))
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(authority))
                     .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
         } catch (IOException | OperatorCreationException e) {
             throw new IllegalStateException(e);

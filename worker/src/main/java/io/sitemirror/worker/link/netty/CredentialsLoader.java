@@ -49,8 +49,9 @@ final class CredentialsLoader {
             problems.report(
                     EXPIRY_PROBLEM,
                     site,
-                    "tls.certificate " + (current.getExpiryTime().isBefore(Instant.now()) ? "expired" : "expires")
-                            + " at " + current.getExpiryTime() + ".",
+                    "A certificate in tls.certificate "
+                            + (current.getExpiryTime().isBefore(Instant.now()) ? "expired" : "expires") + " at "
+                            + current.getExpiryTime() + ".",
                     "Replace the certificate and key files. No restart is needed.");
         } else {
             problems.clear(EXPIRY_PROBLEM, site);

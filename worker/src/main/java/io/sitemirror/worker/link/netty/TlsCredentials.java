@@ -24,6 +24,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import javax.naming.InvalidNameException;
@@ -73,7 +74,7 @@ final class TlsCredentials {
     /** Without the post-quantum key share, a handshake takes half as much of a reserve; see journal/tls-provider.md. */
     private static final String[] CONTROL_KEY_EXCHANGE_GROUPS = {"x25519", "secp256r1"};
 
-    private final X509Certificate certificate;
+    private final List<X509Certificate> certificates;
     private final X509TrustManager trustManager;
     private final SslContext controlClientContext;
     private final SslContext dataClientContext;
@@ -81,8 +82,8 @@ final class TlsCredentials {
 
     /** Throws an exception that names the faulty setting unless {@code files} authenticate {@code site}. */
     TlsCredentials(PemFiles files, String site) throws IOException {
-        certificate = parseCertificates("tls.certificate", files.certificate).get(0);
-        checkSite("tls.certificate", certificate, site);
+        certificates = parseCertificates("tls.certificate", files.certificate);
+        checkSite("tls.certificate", certificates.get(0), site);
         trustManager = createTrustManager(parseCertificates("tls.ca", files.ca));
         try {
             SslContextBuilder clientBuilder =
@@ -129,8 +130,11 @@ final class TlsCredentials {
                 chain.get(0).getPublicKey().getAlgorithm());
     }
 
+    /** Returns the earliest expiry in the chain of {@code tls.certificate}. */
     Instant getExpiryTime() {
-        return certificate.getNotAfter().toInstant();
+        return Collections.min(certificates.stream()
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .toList());
     }
 
     private SslContext buildContext(SslContextBuilder builder) throws SSLException {
