@@ -1,12 +1,21 @@
 package io.sitemirror.worker.coordination;
 
+import io.sitemirror.worker.config.FlowConfig;
+import io.sitemirror.worker.config.GroupsConfig;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.ReplicationConfig;
+import io.sitemirror.worker.config.TopicsConfig;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 
 /**
  * Digests of the configuration sections on which all sites must agree. Addresses, Kafka client properties and TLS
@@ -15,7 +24,10 @@ import java.util.UUID;
 final class ConfigDigests {
     private ConfigDigests() {}
 
-    /** Returns a digest by section name. */
+    /**
+     * Returns a digest by section name. Where the digest depends on a release's settings, a slash and a digest of their names
+     * follow, so that only releases with the same settings compare it.
+     */
     static Map<String, Long> computeDigests(MirrorConfig config) {
         Map<String, List<Object>> links = new TreeMap<>();
         config.links()
@@ -30,13 +42,13 @@ final class ConfigDigests {
                 computeDigest(new TreeSet<>(config.sites().keySet())),
                 "links",
                 computeDigest(links),
-                "flows",
+                createKey("flows", FlowConfig.class),
                 computeDigest(String.valueOf(config.flows())),
-                "topics",
+                createKey("topics", TopicsConfig.class),
                 computeDigest(config.topics()),
-                "groups",
+                createKey("groups", GroupsConfig.class),
                 computeDigest(config.groups()),
-                "replication",
+                createKey("replication", ReplicationConfig.class),
                 computeDigest(config.replication()));
     }
 
@@ -45,8 +57,24 @@ final class ConfigDigests {
         return local.keySet().stream()
                 .filter(section ->
                         remote.containsKey(section) && !remote.get(section).equals(local.get(section)))
+                .map(section -> StringUtils.substringBefore(section, '/'))
                 .sorted()
                 .toList();
+    }
+
+    private static String createKey(String section, Class<?> type) {
+        return section + "/" + Integer.toHexString(listSettings(type).toList().hashCode());
+    }
+
+    private static Stream<String> listSettings(Type type) {
+        if (type instanceof ParameterizedType container) {
+            return Arrays.stream(container.getActualTypeArguments()).flatMap(ConfigDigests::listSettings);
+        }
+        return type instanceof Class<?> section && section.isRecord()
+                ? Arrays.stream(section.getRecordComponents())
+                        .flatMap(setting ->
+                                Stream.concat(Stream.of(setting.getName()), listSettings(setting.getGenericType())))
+                : Stream.empty();
     }
 
     private static long computeDigest(Object section) {
