@@ -61,3 +61,15 @@ tests:
           - {labels: '{alertname="SiteMirrorSiteHasNoWorker"}', value: 1}
           - {labels: '{alertname="SiteMirrorPartitionsBlocked"}', value: 1}
           - {labels: '{alertname="SiteMirrorProblem"}', value: 1}
+
+  - name: the alert for a site without workers lasts until one returns
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_worker_uptime_seconds{site="east"}', values: 0+60x3 _x1600 0+60x20}
+      - {series: 'sitemirror_worker_member{site="east"}', values: 1+0x3 _x1600 1+0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 26h
+        exp_samples:
+          - {labels: '{alertname="SiteMirrorSiteHasNoWorker"}', value: 1}
+      - {expr: ALERTS, eval_time: 27h, exp_samples: []}

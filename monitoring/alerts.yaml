@@ -3,7 +3,9 @@ groups:
     rules:
       - alert: SiteMirrorSiteHasNoWorker
         expr: |
-          max by (site) (max_over_time(sitemirror_worker_uptime_seconds[1d]))
+          max by (site) (
+            max_over_time(sitemirror_worker_uptime_seconds[1d]) or ALERTS{alertname="SiteMirrorSiteHasNoWorker"}
+          )
             unless max by (site) (sitemirror_worker_member) == 1
         for: 1m
         labels: {severity: critical}
