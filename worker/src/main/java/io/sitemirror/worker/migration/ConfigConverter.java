@@ -90,7 +90,7 @@ public final class ConfigConverter {
         notes.add(
                 properties.isDedicatedMode()
                         ? "'adopt-topics' continues the existing remote topics once MirrorMaker 2 has stopped."
-                        : "Remote topics that a Connect cluster wrote cannot be adopted: delete them to have them copied again. Add the certificates and credentials that the Connect workers or Kubernetes Secrets provided.");
+                        : "Remote topics that a Connect cluster wrote cannot be adopted: save the records that their origins no longer have, and then delete them to have them copied again. Add the certificates and credentials that the Connect workers or Kubernetes Secrets provided.");
         notes.add("Set 'compatibility-topics' if applications call RemoteClusterUtils.");
         List<String> ignoredKeys = listIgnoredKeys();
         DumperOptions options = new DumperOptions();

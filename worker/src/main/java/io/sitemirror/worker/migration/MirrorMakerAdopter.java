@@ -80,7 +80,7 @@ public final class MirrorMakerAdopter implements CopyAdopter {
             if (nextOffset == null && !log.isEmpty()) {
                 return new Deferred(
                         "Partition " + index + " holds records, but MirrorMaker 2 has stored no progress for it.",
-                        "Run MirrorMaker 2 again and stop it with SIGTERM, or delete the topic to have it copied again.");
+                        "Run MirrorMaker 2 again and stop it with SIGTERM. Deleting the topic copies it again, but destroys the records that its origin no longer has.");
             }
             // Progress for a partition that was never written belongs to a deleted topic.
             if (nextOffset != null && log.endOffset() > 0) {

@@ -33,7 +33,7 @@ public record RecordSizeLimit(long maxSize) {
                     + " bytes, above the limit of " + maxSize + ", which is 1/" + HEAP_SIZE_PER_RECORD_SIZE
                     + " of the heap up to 100 MiB. "
                     + (size > MAX_SIZE
-                            ? "Delete the origin's records up to and including that offset."
+                            ? "Let the origin's consumers pass it and save it, and only then delete the records up to and including that offset."
                             : "Raise -Xmx at all sites."));
         }
     }

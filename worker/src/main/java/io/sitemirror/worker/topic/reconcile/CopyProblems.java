@@ -43,8 +43,8 @@ final class CopyProblems {
                                     + (suspensionCause == null ? "." : ", because " + suspensionCause + "."),
                             suspensionCause == null
                                     ? cleanupFix
-                                    : "Let the copy's groups catch up, or delete their offsets. Workers need Read on"
-                                            + " all groups.");
+                                    : "Let the copy's groups catch up. Deleting an abandoned group's offsets lets retention delete"
+                                            + " the records that it has not read. Workers need Read on all groups.");
         }
         if (!retention.getKeptNames().isEmpty()) {
             Map<String, String> keptConfigs = new TreeMap<>(configs);
