@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions in which a group has no offset, because they are new or its offsets were deleted with a copy. */
 class SeedingTest extends PositionScenario {
@@ -80,9 +82,13 @@ class SeedingTest extends PositionScenario {
         assertThat(east.coordinator.fetchOffset(GROUP, AUDIT)).isNotNull();
     }
 
-    @Test
-    void presumedSeedIsLeftToExpireOnceTheDarkSiteHasReturned() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void presumedSeedIsLeftToExpireOnceTheDarkSiteHasReturned(boolean moves) {
         createAuditTopicWhileEastIsDark();
+        if (moves) {
+            commitAndWait(north, 200);
+        }
         restartNorthAndRestoreEast();
         north.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(1)));
         mesh.advanceSeconds(30);
@@ -91,6 +97,7 @@ class SeedingTest extends PositionScenario {
         mesh.advanceSeconds(30);
 
         assertThat(north.coordinator.fetchOffset(GROUP, AUDIT)).isNull();
+        assertThat(east.coordinator.fetchOffset(GROUP, AUDIT)).isNull();
         assertPositions(200, 200, 200);
     }
 

@@ -34,7 +34,10 @@ public final class ActivityDetector {
     /** Returns whether the group uses the committed offset at this site, even if the partition is idle. */
     public boolean isOffsetInUse(PositionState position) {
         return isActive(position)
-                || (position.isImported() && position.group.isLastActiveSite() && position.group.hasOwnCommit());
+                || (position.isImported()
+                        && !position.isSeedPresumed()
+                        && position.group.isLastActiveSite()
+                        && position.group.hasOwnCommit());
     }
 
     /** An active group still gets a position that it lacks, because a restart without one would skip records. */

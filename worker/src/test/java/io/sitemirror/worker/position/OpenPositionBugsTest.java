@@ -1,0 +1,126 @@
+package io.sitemirror.worker.position;
+
+import static io.sitemirror.testing.KnownBug.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+
+/** Histories in which a group skips or repeats records. Each test asserts the correct result, and is expected to fail. */
+class OpenPositionBugsTest extends CommitScenario {
+    private static final String AMBIGUOUS = "ambiguous-histories";
+
+    @Test
+    void groupThatIsDeletedAtItsOnlySiteHasNoOffsetElsewhere() {
+        deleteGroup(north);
+        mesh.advanceSeconds(10);
+
+        expectPosition(AMBIGUOUS, east, -1, 100);
+    }
+
+    @Test
+    void firstCommitsWithoutALeaderEpochAfterAMoveAreNoRewind() {
+        commitWithoutLeaderEpoch(east, 110);
+        mesh.advanceSeconds(20);
+        mesh.isolateSite(east);
+        commitWithoutLeaderEpoch(east, 120);
+        commitWithoutLeaderEpoch(harbor, 900);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        expectPosition(AMBIGUOUS, harbor, 900, 120);
+    }
+
+    @Test
+    void independentJobsThatTakeTurnsKeepTheirOwnOffsets() {
+        runConsumer(east, ORIGIN, 200);
+        runConsumer(north, ORIGIN, 900);
+
+        expectPosition(AMBIGUOUS, east, 200, 900);
+    }
+
+    @Test
+    void rewindSurvivesTheCommitOfAnAssignConsumerThatNeverReadIt() {
+        commitWithoutLeaderEpoch(east, 20);
+        mesh.advanceSeconds(10);
+
+        commitAndWait(north, 110);
+        mesh.advanceSeconds(10);
+
+        expectPosition(AMBIGUOUS, east, 20, 110);
+    }
+
+    @Test
+    void lateCommitWithoutALeaderEpochIsNoRewind() {
+        commitAndWait(east, 900);
+        mesh.advanceSeconds(10);
+
+        commitWithoutLeaderEpoch(north, 110);
+        mesh.advanceSeconds(10);
+
+        expectPosition(AMBIGUOUS, east, 900, 110);
+    }
+
+    @Test
+    void shortOverlapOfTwoFirstStartsIsNoConflict() {
+        mesh.isolateSite(north);
+        north.commitPosition("other", ORIGIN, 10);
+        east.commitPosition("other", ORIGIN, 900);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        expectFailure(
+                AMBIGUOUS,
+                "position_conflict",
+                () -> assertThat(harbor.getProblemKinds()).isEmpty());
+    }
+
+    @Test
+    void groupWhoseSiteFailsBeforeItsFirstExportHasAPosition() {
+        north.commitPosition("other", ORIGIN, 10);
+        north.stopSite();
+        mesh.advanceSeconds(15);
+
+        expectFailure(
+                AMBIGUOUS,
+                "but was: -1L",
+                () -> assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(10));
+    }
+
+    @Test
+    void topicThatPrecedesAnOutageIsSeeded() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(east, 200);
+        TopicCatalog catalog = north.catalog.get();
+        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
+        OriginTopic origin = new OriginTopic("harbor", "audit", new Uuid(3, 3), 1, Map.of());
+        copies.put("harbor.audit", new RemoteTopic(origin, "harbor.audit", origin.topicId(), 1, 1 << 20, true));
+        north.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
+        mesh.advanceSeconds(10);
+
+        east.stopSite();
+        mesh.advanceSeconds(15);
+
+        expectFailure(
+                "unrelated-new-topic",
+                "not to be null",
+                () -> assertThat(north.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.audit", 0)))
+                        .isNotNull());
+    }
+
+    private static void expectPosition(String slug, SimulatedSite site, long expected, long actual) {
+        expectFailure(
+                slug,
+                "but was: " + actual + "L",
+                () -> assertThat(site.fetchPosition(GROUP, ORIGIN)).isEqualTo(expected));
+    }
+}
