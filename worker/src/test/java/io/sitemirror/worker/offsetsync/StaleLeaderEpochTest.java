@@ -36,6 +36,16 @@ class StaleLeaderEpochTest extends SyncScenario {
     }
 
     @Test
+    void currentEpochWithAnEarlierOffsetIsNotBeyondAnIdleCopy() {
+        appendOriginRecords(110);
+        origin.electLeader();
+
+        ConvertedCommit commit = convertCommitAfter(ORIGIN, 105, 1);
+
+        assertThat(translateCommit(COPY, commit)).isEqualTo(new LocalPosition(6, LocalPosition.Kind.EXACT));
+    }
+
+    @Test
     void staleEpochInACopyTranslatesExactly() {
         copy.electLeader();
         copyRecords(110, 200);

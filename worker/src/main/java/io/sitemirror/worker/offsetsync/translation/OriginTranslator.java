@@ -42,7 +42,15 @@ final class OriginTranslator extends PartitionTranslator {
     }
 
     private @Nullable OriginPosition findOriginPosition(long offset, int leaderEpoch) {
-        if (leaderEpoch >= 0) {
+        // ListOffsets returns the current epoch also for an offset before its first record, and no copy may reach that
+        // epoch.
+        LogPosition epochStart = leaderEpoch > 0 && leaderEpoch == log.getLeaderEpoch()
+                ? log.findEpochEnd(leaderEpoch - 1)
+                : LogPosition.ofOffset(0);
+        if (epochStart == null) {
+            return null;
+        }
+        if (leaderEpoch >= 0 && offset >= epochStart.offset()) {
             return new OriginPosition(getPartition().topicId(), leaderEpoch, offset);
         }
         long clampedOffset = log.clampToEnd(offset);
