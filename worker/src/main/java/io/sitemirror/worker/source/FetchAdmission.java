@@ -75,7 +75,9 @@ final class FetchAdmission {
     /** Accounts for a chunk of {@code size} bytes that {@code stream} has buffered. */
     void onFetched(OutboundStream stream, long size) {
         if (backlogFetches.remove(stream)) {
-            throttle.chargeFetch(size);
+            throttle.recordBacklogFetch(size);
+        } else {
+            throttle.recordLiveFetch(size);
         }
         if (endReservation(stream)) {
             averageFetchBytes += (size - averageFetchBytes) / SMOOTHING_SAMPLE_COUNT;
@@ -100,7 +102,7 @@ final class FetchAdmission {
     private boolean canAdmit() {
         return !waitingStreams.isEmpty()
                 && bufferedBytes + getReservedBytes() < Math.max(recentlySentBytes, MIN_TARGET_BYTES)
-                && (!waitingLiveStreams.isEmpty() || throttle.requestFetch(getReservedBytes()));
+                && (!waitingLiveStreams.isEmpty() || throttle.allowsFetch(getReservedBytes()));
     }
 
     private long getReservedBytes() {
@@ -109,7 +111,7 @@ final class FetchAdmission {
     }
 
     private OutboundStream takeNextStream() {
-        if (throttle.requestFetch(getReservedBytes())) {
+        if (throttle.allowsFetch(getReservedBytes())) {
             return waitingStreams.takeNext();
         }
         OutboundStream stream = waitingLiveStreams.iterator().next();

@@ -48,7 +48,34 @@ class BacklogThrottleTest {
         targetPositionsBehind = false;
         lane.originPositionsBehind = false;
         lane.advanceMillis(4000);
+        assertThat(lagging.timestamps.size())
+                .as("records 4 s after the positions have caught up")
+                .isLessThan(20 * MIN_RECORDS_PER_SECOND);
+        lane.advanceMillis(12_000);
         assertThat(lagging.timestamps).hasSize(3000);
+    }
+
+    @Test
+    void backlogShrinksAsFastAsProducersWriteWhilePositionsStayBehind() {
+        targetPositionsBehind = true;
+        lane.appendRecords("orders", 0, 200 * MIN_RECORDS_PER_SECOND, VALUE);
+        Subscriber subscriber = lane.subscribe("orders", 0);
+        lane.subscribe("orders", 1);
+        produceForSeconds(30);
+        long previousBacklog = lane.getLog("orders", 0).getEndOffset() - subscriber.timestamps.size();
+        long producedCount = produceForSeconds(30);
+        long backlog = lane.getLog("orders", 0).getEndOffset() - subscriber.timestamps.size();
+        assertThat(previousBacklog - backlog).isBetween(producedCount * 8 / 10, producedCount * 12 / 10);
+    }
+
+    /** Writes to both partitions, and returns the record count. */
+    private long produceForSeconds(int seconds) {
+        for (int step = 0; step < 10 * seconds; step++) {
+            lane.appendRecords("orders", 0, 10, VALUE);
+            lane.appendRecords("orders", 1, 5, VALUE);
+            lane.advanceMillis(100);
+        }
+        return 150L * seconds;
     }
 
     @Test

@@ -10,7 +10,9 @@ public final class ImportDelayMonitor {
     public static final long NOT_IMPORTED = Long.MIN_VALUE;
 
     /** Above the age of an undisturbed site, and leaves most of the promised 10 s for catching up. */
-    private static final long MAX_AGE_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long MAX_AGE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final long CONTACT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** A shard that makes no progress for this long, although the backlog yields, waits for something else. */
     private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
@@ -27,7 +29,7 @@ public final class ImportDelayMonitor {
      */
     public boolean checkShards(Map<Integer, Long> translatedNanosByShard, long contactNanos, long nowNanos) {
         long thresholdNanos = nowNanos - MAX_AGE_NANOS;
-        if (contactNanos < thresholdNanos) {
+        if (contactNanos < nowNanos - CONTACT_TIMEOUT_NANOS) {
             progressByShard.clear();
             return false;
         }
