@@ -6,11 +6,20 @@ package io.sitemirror.worker.topic;
  * @param newTopic whether the topic appeared after this site had begun to copy its origin site
  * @param addedPartitionCount the number of last partitions whose origin logs are younger than the copy
  * @param createdMs the wall-clock time at which workers created the copy, or 0 if it is unknown
+ * @param lateStart whether a rule has ever set a start other than {@code earliest}, so that the first records may be left out
  */
-public record CopyHistory(boolean newTopic, int addedPartitionCount, long createdMs) {
+public record CopyHistory(boolean newTopic, int addedPartitionCount, long createdMs, boolean lateStart) {
     public static final CopyHistory INITIAL = new CopyHistory(false, 0);
+
+    public CopyHistory(boolean newTopic, int addedPartitionCount, long createdMs) {
+        this(newTopic, addedPartitionCount, createdMs, false);
+    }
 
     public CopyHistory(boolean newTopic, int addedPartitionCount) {
         this(newTopic, addedPartitionCount, 0);
+    }
+
+    public CopyHistory withLateStart() {
+        return new CopyHistory(newTopic, addedPartitionCount, createdMs, true);
     }
 }

@@ -142,7 +142,8 @@ public final class CopyVerifier {
         boolean knownStart = logStartOffset <= adoptedEndOffset
                 && (prefix != null
                         || index >= copy.getInitialPartitionCount()
-                        || topics.getRule(copy.origin().name()).start().equals(StartPosition.EARLIEST));
+                        || (!copy.history().lateStart()
+                                && topics.getRule(copy.origin().name()).start().equals(StartPosition.EARLIEST)));
         long firstOffset = prefix == null ? 0 : prefix.originEnd().offset();
         return new PartitionComparison(
                 entry.partition(),

@@ -11,6 +11,7 @@ import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.verify.VerificationReport.Difference;
@@ -111,6 +112,18 @@ class CopyVerifierIT {
 
         copyRecords("value", 0, 1, 2, 3);
         assertThat(listCauses("delete")).containsExactly("origin offset 4 is missing from the copy");
+    }
+
+    @Test
+    void acceptsALateStartWhoseRuleWasRemoved() throws Exception {
+        copyRecords("value", 3, 4);
+        OriginTopic origin = new OriginTopic("east", topic, topicId, 1, Map.of());
+        RemoteTopic lateCopy = createCopy(origin).withHistory(CopyHistory.INITIAL.withLateStart());
+
+        assertThat(verifyAgainst(clients, lateCopy, createOrigin(clients, origin), () -> true)
+                        .isVerified())
+                .isTrue();
+        assertThat(verifyCopy("delete").getDifferenceCount()).isEqualTo(3);
     }
 
     @Test

@@ -55,7 +55,8 @@ final class CatalogCodec {
                     .setExported(topic.exported())
                     .setNewTopic(topic.history().newTopic())
                     .setAddedPartitionCount(topic.history().addedPartitionCount())
-                    .setCreatedMs(topic.history().createdMs());
+                    .setCreatedMs(topic.history().createdMs())
+                    .setLateStart(topic.history().lateStart());
         } else if (entry instanceof Adoption adoption) {
             message.setAdoption(encodeAdoption(adoption));
         } else if (entry instanceof ImportedAcl acl) {
@@ -114,7 +115,10 @@ final class CatalogCodec {
                         copy.getExported());
                 yield new Copy(entry.topic()
                         .withHistory(new CopyHistory(
-                                copy.getNewTopic(), copy.getAddedPartitionCount(), copy.getCreatedMs())));
+                                copy.getNewTopic(),
+                                copy.getAddedPartitionCount(),
+                                copy.getCreatedMs(),
+                                copy.getLateStart())));
             }
             case ADOPTION -> decodeAdoption(message.getAdoption());
             case IMPORTED_ACL ->

@@ -1,6 +1,8 @@
 package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.config.TopicsConfig;
 import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -15,6 +17,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link CopyHistory} of each copy from its stored entry. */
 final class CopyHistoryTracker {
@@ -23,6 +26,7 @@ final class CopyHistoryTracker {
 
     private final IdentityHashMap<MirrorConfig, Long> lastUseNanos = new IdentityHashMap<>();
     private final BiPredicate<MirrorConfig, OriginTopic> topicFilter;
+    private @Nullable TopicsConfig topics;
 
     CopyHistoryTracker(BiPredicate<MirrorConfig, OriginTopic> topicFilter) {
         this.topicFilter = topicFilter;
@@ -32,6 +36,7 @@ final class CopyHistoryTracker {
     void recordConfig(MirrorConfig config, long nowNanos) {
         lastUseNanos.values().removeIf(nanos -> nowNanos - nanos > CONFIG_RETENTION.toNanos());
         lastUseNanos.put(config, nowNanos);
+        topics = config.topics();
     }
 
     List<CatalogEntry> addHistories(CatalogState state, List<CatalogEntry> entries) {
@@ -42,9 +47,21 @@ final class CopyHistoryTracker {
                 .collect(Collectors.toSet());
         return entries.stream()
                 .map(entry -> entry instanceof Copy copy
-                        ? new Copy(copy.topic().withHistory(getHistory(state, copiedSites, copy.topic())))
+                        ? new Copy(copy.topic()
+                                .withHistory(addLateStart(
+                                        state, copy.topic(), getHistory(state, copiedSites, copy.topic()))))
                         : entry)
                 .toList();
+    }
+
+    private CopyHistory addLateStart(CatalogState state, RemoteTopic topic, CopyHistory history) {
+        Copy stored = state.getCopy(topic.name());
+        boolean wasLate = stored != null
+                && stored.topic().topicId().equals(topic.topicId())
+                && stored.topic().history().lateStart();
+        boolean isLate =
+                topics != null && !topics.getRule(topic.origin().name()).start().equals(StartPosition.EARLIEST);
+        return wasLate || isLate ? history.withLateStart() : history;
     }
 
     private CopyHistory getHistory(CatalogState state, Set<String> copiedSites, RemoteTopic topic) {

@@ -44,7 +44,7 @@ class CatalogCodecTest {
                 CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true),
                 new CatalogEntry.Copy(CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true)
                         .topic()
-                        .withHistory(new CopyHistory(true, 2, 3))),
+                        .withHistory(new CopyHistory(true, 2, 3, true))),
                 new CatalogEntry.ImportedAcl("north", ACL))) {
             assertThat(CatalogCodec.decodeEntry(CatalogCodec.encodeEntry(entry)))
                     .isEqualTo(entry);

@@ -37,6 +37,17 @@ class CopyHistoryTrackerTest {
         assertThat(storeCopy("excluded", 3, 3, 1).newTopic()).isFalse();
     }
 
+    @Test
+    void remembersALateStartUntilTheCopyIsRecreated() {
+        tracker.recordConfig(TestConfigs.createThreeSites("topics: {rules: [{pattern: orders, start: latest}]}"), 0);
+        assertThat(storeCopy("orders", 1, 1, 1).lateStart()).isTrue();
+        assertThat(storeCopy("returns", 2, 2, 1).lateStart()).isFalse();
+
+        tracker.recordConfig(TestConfigs.createThreeSites(""), 1);
+        assertThat(storeCopy("orders", 1, 1, 1).lateStart()).isTrue();
+        assertThat(storeCopy("orders", 1, 3, 1).lateStart()).isFalse();
+    }
+
     private CopyHistory storeCopy(String name, int originId, int copyId, int partitionCount) {
         OriginTopic origin = new OriginTopic("north", name, new Uuid(1, originId), partitionCount, Map.of());
         CatalogEntry entry = tracker.addHistories(
