@@ -7,7 +7,7 @@ import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
-import io.sitemirror.worker.position.query.GroupSelector;
+import io.sitemirror.worker.position.query.GroupMatcher;
 import io.sitemirror.worker.position.query.QueryCircuitBreaker;
 import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.position.session.ShardContext;
@@ -34,10 +34,12 @@ import java.util.stream.Stream;
 /** Serves {@link Service#POSITIONS}. Other sites get only the activity and subscriptions of exported groups. */
 final class PositionsServer implements Requests.Handler {
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(4);
+    private static final Duration MATCH_TIMEOUT = Duration.ofSeconds(2);
     private static final String TOO_LARGE =
             "The report exceeds the message size limit; use a pattern that matches fewer groups.";
 
     private final QueryCircuitBreaker<HostPort> circuitBreaker = new QueryCircuitBreaker<>();
+    private final GroupMatcher matcher = new GroupMatcher(MATCH_TIMEOUT);
     private final String site;
     private final PositionMirror mirror;
     private final ShardContext context;
@@ -76,10 +78,8 @@ final class PositionsServer implements Requests.Handler {
                     .build()));
         }
         try {
-            Predicate<String> selector =
-                    request.hasGroup() ? request.getGroup()::equals : new GroupSelector(request.getGroupPattern());
             return (request.getForwarded()
-                            ? CompletableFuture.completedFuture(describeGroups(peerSite, request, selector))
+                            ? CompletableFuture.completedFuture(describeGroups(peerSite, request))
                             : forwardRequest(request))
                     .thenApply(PositionsServer::encodeResponse);
         } catch (PatternSyntaxException e) {
@@ -96,7 +96,14 @@ final class PositionsServer implements Requests.Handler {
         return response.build();
     }
 
-    private PositionsResponse describeGroups(String peerSite, PositionsRequest request, Predicate<String> selector) {
+    private PositionsResponse describeGroups(String peerSite, PositionsRequest request) {
+        Predicate<String> selector = request.hasGroup()
+                ? request.getGroup()::equals
+                : matcher.selectGroups(
+                        request.getGroupPattern(),
+                        () -> mirror.getRunningShards().stream()
+                                .flatMap(shard -> shard.state.groups.keySet().stream())
+                                .toList());
         PositionsResponse.Builder response = PositionsResponse.newBuilder();
         Set<String> groupsToResolve = Set.copyOf(request.getResolveGroupsList());
         Set<String> sites = config.get().sites().keySet();

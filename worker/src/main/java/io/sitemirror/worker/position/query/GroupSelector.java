@@ -5,7 +5,7 @@ import java.util.function.Predicate;
 import java.util.regex.PatternSyntaxException;
 
 /**
- * Matches the group names of one request with bounded backtracking, because it runs on the thread that mirrors positions.
+ * Matches the group names of one request with bounded backtracking, because the thread that mirrors positions waits for it.
  * A pattern that exceeds the bound causes a {@link PatternSyntaxException}.
  */
 public final class GroupSelector implements Predicate<String> {

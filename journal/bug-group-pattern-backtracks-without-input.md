@@ -1,0 +1,17 @@
+# A request's group pattern could stop the position thread
+
+Partly open. **Found by** a review after [fuzzing](fuzzing.md).
+
+**Symptom.** A pattern such as 40 times `(|)` and then `(?!)` ran without bound on the thread that mirrors positions.
+
+**Cause.** `GroupSelector` counts the characters that a match reads, and this one reads none.
+
+**Fix.** `GroupMatcher` matches on another thread, and the position thread waits for at most 2 s. Until an abandoned match ends, that worker refuses all but plain group IDs, so at most one thread is lost.
+
+Rejected: RE2/J, which lacks the lookaheads of the documented syntax; and inserting counting probes into the pattern, which needs a parser of that syntax and misses counted repeats of anchors.
+
+**Open.** Java cannot cancel the abandoned match, which takes a core until it ends or the worker restarts. The patterns of the configuration file remain unbounded, because a filter has no safe answer after a timeout.
+
+**Test.** `GroupMatcherTest`
+
+**Cost.** One thread per query with a pattern.

@@ -1,0 +1,62 @@
+package io.sitemirror.worker.position.query;
+
+import io.sitemirror.worker.runtime.DaemonThreads;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.kafka.common.errors.InterruptException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches the patterns of requests on another thread, and waits for at most {@code timeout}. A pattern can backtrack
+ * without reading a character, which {@link GroupSelector} does not see, and a match cannot be cancelled.
+ */
+public final class GroupMatcher {
+    private static final Pattern LITERAL = Pattern.compile("[\\w-]+");
+
+    private final Duration timeout;
+    private @Nullable Future<?> lastMatch;
+
+    public GroupMatcher(Duration timeout) {
+        this.timeout = timeout;
+    }
+
+    /** Returns which of {@code names} match, or throws {@link PatternSyntaxException}. */
+    public Predicate<String> selectGroups(String expression, Supplier<List<String>> names) {
+        if (LITERAL.matcher(expression).matches()) {
+            return expression::equals;
+        }
+        if (lastMatch != null && !lastMatch.isDone()) {
+            throw new PatternSyntaxException(
+                    "a worker is still matching an earlier one; name a single group, or restart the workers",
+                    expression,
+                    -1);
+        }
+        GroupSelector selector = new GroupSelector(expression);
+        List<String> candidates = names.get();
+        FutureTask<Set<String>> match =
+                new FutureTask<>(() -> candidates.stream().filter(selector).collect(Collectors.toSet()));
+        lastMatch = match;
+        DaemonThreads.createThread("group-pattern", match).start();
+        try {
+            return match.get(timeout.toMillis(), TimeUnit.MILLISECONDS)::contains;
+        } catch (TimeoutException e) {
+            throw new PatternSyntaxException("matching it takes over " + timeout.toMillis() + " ms", expression, -1);
+        } catch (ExecutionException e) {
+            throw ExceptionUtils.asRuntimeException(e.getCause());
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
+    }
+}

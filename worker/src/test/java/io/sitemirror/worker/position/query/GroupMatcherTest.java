@@ -1,0 +1,38 @@
+package io.sitemirror.worker.position.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.PatternSyntaxException;
+import org.junit.jupiter.api.Test;
+
+class GroupMatcherTest {
+    private static final List<String> NAMES = List.of("billing", "billing.v2", "tracking");
+
+    @Test
+    void selectsByPatternAndPassesOnTheSelectorsLimit() {
+        GroupMatcher matcher = new GroupMatcher(Duration.ofMinutes(1));
+
+        assertThat(NAMES)
+                .filteredOn(matcher.selectGroups("(?!track).*", () -> NAMES))
+                .containsExactly("billing", "billing.v2");
+        assertThatThrownBy(() -> matcher.selectGroups("(.*a){20}b", () -> List.of("a".repeat(60))))
+                .isInstanceOf(PatternSyntaxException.class)
+                .hasMessageContaining("backtracks");
+    }
+
+    /** The pattern has 2^26 paths, none of which reads a character. */
+    @Test
+    void abandonsAPatternThatBacktracksWithoutReadingAndStillSelectsByName() {
+        GroupMatcher matcher = new GroupMatcher(Duration.ofMillis(1));
+
+        assertThatThrownBy(() -> matcher.selectGroups("(|)".repeat(26) + "(?!)", () -> List.of("billing")))
+                .isInstanceOf(PatternSyntaxException.class)
+                .hasMessageContaining("takes over 1 ms");
+        assertThat(NAMES)
+                .filteredOn(matcher.selectGroups("billing", () -> NAMES))
+                .containsExactly("billing");
+    }
+}
