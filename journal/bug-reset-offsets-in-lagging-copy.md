@@ -9,6 +9,8 @@
 **Fix.** If a copy's result is its end, the command waits up to 10 s until that origin's flow is complete until the requested time, or until the command's start for a future time.
 It then searches again. Otherwise it changes nothing and exits with 1. `--allow-incomplete` keeps the former behaviour.
 
-**Tests.** `CompletenessWaiterTest`.
+An independent test of that fix found that a copy whose origin was excluded or deleted still passed, because it has no part in the flow's lag. The command now looks that up in the catalog.
+
+**Tests.** `CompletenessWaiterTest`, `ResetOffsetsIT.refusesTheEndOfACopyThatNoLongerFollowsItsOrigin`.
 
 **Cost.** Such a reset needs a running worker and the site's certificate. Lag is known per origin, so a blocked or paused topic of the same origin also causes a refusal.

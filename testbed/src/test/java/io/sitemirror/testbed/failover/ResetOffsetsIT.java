@@ -49,6 +49,21 @@ class ResetOffsetsIT extends NorthTopicFixture {
         group.awaitPosition(NORTH, 0, LAST_VALUE);
     }
 
+    @Test
+    void refusesTheEndOfACopyThatNoLongerFollowsItsOrigin() throws Exception {
+        topic.awaitLog(EAST, LAST_VALUE);
+        topic.getAdmin(NORTH).deleteTopics(List.of(topic.name)).all().get();
+        // The origin's list of topics is ordered, so the later topic's copy follows the deletion.
+        try (MirroredTopic laterTopic = new MirroredTopic(testbed, NORTH)) {
+            laterTopic.produceRecords(1);
+            laterTopic.awaitLog(EAST, 0);
+        }
+
+        resetOffsets(EAST, Instant.now(), 1);
+        assertThat(group.fetchCommit(EAST)).isNull();
+        resetOffsets(EAST, Instant.now(), 0, "--allow-incomplete");
+    }
+
     private void resetOffsets(String site, Instant time, int expectedExitCode, String... options) throws Exception {
         List<String> arguments =
                 new ArrayList<>(List.of("reset-offsets", "--execute", "--site", site, "--group", group.id()));

@@ -5,8 +5,15 @@ import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.InvalidConfigException;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.catalog.CatalogReader;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 
 /** The site at which a command runs, with the configuration as that site reads it. */
 record LocalSite(String name, Path configFile, MirrorConfig config) {
@@ -17,6 +24,18 @@ record LocalSite(String name, Path configFile, MirrorConfig config) {
 
     KafkaClients createKafkaClients() {
         return new KafkaClients(config.getSite(name).kafkaProperties());
+    }
+
+    TopicCatalog readCatalog() throws IOException {
+        try (RangeReader reader = new BrokerRangeReader(createKafkaClients(), IsolationLevel.READ_UNCOMMITTED)) {
+            TopicCatalog catalog = CatalogReader.readCatalog(reader, name, config);
+            if (!catalog.loaded()) {
+                throw new IOException("The workers of site " + name + " have not listed its topics yet.");
+            }
+            return catalog;
+        } catch (KafkaException e) {
+            throw new IOException("Cannot list the copies of site " + name + ": " + e.getMessage(), e);
+        }
     }
 
     List<HostPort> getSeeds() {

@@ -6,9 +6,12 @@ import io.sitemirror.worker.config.InvalidConfigException;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.TimestampSearch;
 import io.sitemirror.worker.status.Table;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -133,19 +136,19 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         long timestampMs = time.toInstant().toEpochMilli();
         Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
         Map<TopicPartition, Long> offsets = TimestampSearch.findOffsets(consumer, partitions, timestampMs);
-        Set<String> origins = partitions.stream()
+        Set<String> endedCopies = partitions.stream()
                 .filter(partition ->
                         requireNonNull(offsets.get(partition)) >= requireNonNull(endOffsets.get(partition)))
-                .flatMap(partition -> site.getOtherSites().stream()
-                        .filter(origin -> partition.topic().startsWith(origin + ".")))
+                .map(TopicPartition::topic)
+                .filter(topic -> site.getOtherSites().stream().anyMatch(origin -> topic.startsWith(origin + ".")))
                 .collect(Collectors.toSet());
-        if (allowIncomplete || origins.isEmpty()) {
+        if (allowIncomplete || endedCopies.isEmpty()) {
             return offsets;
         }
         try (WorkerClient workers = new WorkerClient(site)) {
             Set<String> incompleteOrigins = new CompletenessWaiter(
                             workers::fetchStatus, CompletenessWaiter.DEFAULT_TIMEOUT)
-                    .findIncompleteOrigins(origins, time.toInstant());
+                    .findIncompleteOrigins(findOrigins(site, endedCopies), time.toInstant());
             if (!incompleteOrigins.isEmpty()) {
                 throw new IOException("The copies from " + String.join(", ", incompleteOrigins)
                         + " are not known to be complete until then.");
@@ -158,6 +161,20 @@ final class ResetOffsetsCommand implements Callable<Integer> {
                     e);
         }
         return TimestampSearch.findOffsets(consumer, partitions, timestampMs);
+    }
+
+    /** The lag of a flow says nothing about a copy that is no longer part of it. */
+    private static Set<String> findOrigins(LocalSite site, Set<String> copyNames) throws IOException {
+        TopicCatalog catalog = site.readCatalog();
+        Set<String> origins = new HashSet<>();
+        for (String name : copyNames) {
+            RemoteTopic copy = catalog.remoteTopics().get(name);
+            if (copy == null || !copy.exported()) {
+                throw new IOException("Topic " + name + " does not follow an origin, so it may lack earlier records.");
+            }
+            origins.add(copy.origin().site());
+        }
+        return origins;
     }
 
     /** Brokers refuse only a group with local members. Any other running consumer would override the reset. */

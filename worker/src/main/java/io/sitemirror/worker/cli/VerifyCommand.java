@@ -2,13 +2,10 @@ package io.sitemirror.worker.cli;
 
 import static io.sitemirror.worker.cli.Output.formatCount;
 
-import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
-import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.preflight.Findings;
 import io.sitemirror.worker.status.Table;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
-import io.sitemirror.worker.topic.catalog.CatalogReader;
 import io.sitemirror.worker.verify.CopyVerifier;
 import io.sitemirror.worker.verify.DigestService;
 import io.sitemirror.worker.verify.VerificationReport;
@@ -18,8 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.commons.lang3.function.Failable;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -39,25 +34,13 @@ final class VerifyCommand implements Callable<Integer> {
         try (WorkerClient workers = new WorkerClient(site)) {
             CopyVerifier.Origin relay =
                     DigestService.connectThrough(workers.getTransport(), site.name(), workers.findWorker(site.name()));
-            TopicCatalog catalog = readCatalog(site);
+            TopicCatalog catalog = site.readCatalog();
             List<VerificationReport> origins = site.getOtherSites().parallelStream()
                     .map(Failable.asFunction(origin -> verifyOrigin(site, origin, relay, workers, catalog)))
                     .toList();
             Report report = new Report(origins.stream().allMatch(VerificationReport::isVerified), origins);
             output.printReport(report, () -> printReport(report));
             return ExitCode.fromResult(report.verified());
-        }
-    }
-
-    private static TopicCatalog readCatalog(LocalSite site) throws IOException {
-        try (RangeReader reader = new BrokerRangeReader(site.createKafkaClients(), IsolationLevel.READ_UNCOMMITTED)) {
-            TopicCatalog catalog = CatalogReader.readCatalog(reader, site.name(), site.config());
-            if (!catalog.loaded()) {
-                throw new IOException("The workers of site " + site.name() + " have not listed its topics yet.");
-            }
-            return catalog;
-        } catch (KafkaException e) {
-            throw new IOException("Cannot list the copies of site " + site.name() + ": " + e.getMessage(), e);
         }
     }
 
