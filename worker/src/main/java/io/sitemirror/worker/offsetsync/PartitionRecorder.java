@@ -1,6 +1,5 @@
 package io.sitemirror.worker.offsetsync;
 
-import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import java.util.List;
@@ -24,10 +23,8 @@ public interface PartitionRecorder {
     /** Returns the copy offsets of the recent calls of {@link #recordStart}, also by earlier owners. */
     List<Long> getSegmentStartOffsets();
 
-    /** Returns false if the record with {@code header} at {@code copyOffset} is known to be another application's. */
-    default boolean mayContainRecord(long copyOffset, OriginHeader header) {
-        return true;
-    }
+    /** Returns all that has been recorded, also by earlier owners. */
+    MappedRecords getMap();
 
     /**
      * Returns the position after the last mapped record whose origin leader epoch is at most {@code maxLeaderEpoch}, or

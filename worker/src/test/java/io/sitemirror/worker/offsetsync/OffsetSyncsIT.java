@@ -82,7 +82,7 @@ class OffsetSyncsIT {
                         copy,
                         RECORD_COUNT - 1,
                         0,
-                        Long.MAX_VALUE,
+                        RECORD_COUNT,
                         recorder -> resumePosition.complete(recorder.getResumePosition())));
         assertThat(resumePosition).succeedsWithin(TIMEOUT).isEqualTo(createPosition(2 * RECORD_COUNT - 1));
         OffsetTranslator firstTranslator = syncs.createTranslator(eventLoop, reader);
@@ -123,8 +123,8 @@ class OffsetSyncsIT {
     @Test
     void recreatesAndRefillsADeletedSyncTopic() throws Exception {
         appendRecords(copy.topicPartition());
-        eventLoop.execute(() -> syncs.createRecorder(eventLoop, reader)
-                .open(copy, RECORD_COUNT - 1, 0, Long.MAX_VALUE, recorder -> {}));
+        eventLoop.execute(() ->
+                syncs.createRecorder(eventLoop, reader).open(copy, RECORD_COUNT - 1, 0, RECORD_COUNT, recorder -> {}));
         OffsetTranslator translator = syncs.createTranslator(eventLoop, reader);
         awaitResult(() -> translator.toOrigin(copy.topicPartition(), 1, 0), createPosition(1));
         Uuid deletedId = describeSyncTopic().topicId();

@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
@@ -17,6 +18,7 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,9 @@ final class SimulatedSyncSite {
     UnaryOperator<LogReader> readerDecorator = UnaryOperator.identity();
     long copiedEndOffset = Long.MAX_VALUE;
     boolean syncWritesLost;
+    ProducerIdentity sinkProducer = SINK_PRODUCER;
+    final List<Worker> workers = new ArrayList<>();
+    private final Map<ProducerIdentity, Integer> recordCounts = new HashMap<>();
 
     SimulatedSyncSite(Random random) {
         cluster = new SimulatedCluster(scheduler, random);
@@ -81,9 +86,13 @@ final class SimulatedSyncSite {
     long copyRecord(PartitionRecorder recorder, OriginHeader header) {
         SimulatedLog log = cluster.getLog(COPY);
         Header[] headers = {new RecordHeader(OriginHeader.KEY, header.encode())};
-        long offset = log.appendRecords(
-                SINK_PRODUCER, List.of(new LogRecord(0, scheduler.getCurrentTimeMillis(), null, null, headers)));
+        LogRecord record = new LogRecord(0, scheduler.getCurrentTimeMillis(), null, null, headers);
+        int sequence = recordCounts.merge(sinkProducer, 1, Integer::sum) - 1;
+        long offset = log.appendRecords(sinkProducer, sequence, List.of(record));
+
         recorder.recordAppend(offset, header.leaderEpoch(), header.offset());
+        recorder.recordLastRecord(
+                offset, sinkProducer.producerId(), sinkProducer.epoch(), RecordFingerprint.of(header, record));
         recorder.recordCopyEnd(offset + 1, log.getLeaderEpoch());
         return offset;
     }
@@ -103,7 +112,9 @@ final class SimulatedSyncSite {
     }
 
     Worker startWorker() {
-        return new Worker(new SimulatedProcess(scheduler, Duration.ZERO));
+        Worker worker = new Worker(new SimulatedProcess(scheduler, Duration.ZERO));
+        workers.add(worker);
+        return worker;
     }
 
     /** One process with the production store, recorder and translator. */
@@ -120,7 +131,7 @@ final class SimulatedSyncSite {
         /** Appends a fence marker to the copy and opens its recorder. */
         void takeOver(Consumer<PartitionRecorder> onOpen) {
             SimulatedLog log = cluster.getLog(COPY);
-            log.appendMarker(PRODUCER, true);
+            log.appendMarker(SINK_PRODUCER, true);
             recorder.open(getIdPartition(COPY), log.getEndOffset() - 1, log.getLeaderEpoch(), copiedEndOffset, onOpen);
         }
 

@@ -8,6 +8,7 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.List;
 import java.util.Random;
@@ -37,6 +38,14 @@ abstract class SyncScenario {
         sink = site.startWorker();
         sink.takeOver(opened -> recorder = opened);
         site.advanceSeconds(1);
+    }
+
+    /** Deletes the syncs while no worker runs, so that the takeover rebuilds the map from headers. */
+    void loseSyncs() {
+        site.workers.forEach(worker -> worker.process.kill());
+        site.advanceSeconds(2);
+        site.cluster.createTopic(SyncTopic.NAME, SyncTopic.PARTITION_COUNT);
+        takeOver();
     }
 
     void copyRecords(long startOffset, long endOffset) {

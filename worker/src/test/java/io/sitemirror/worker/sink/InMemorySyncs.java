@@ -12,6 +12,7 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +134,11 @@ final class InMemorySyncs {
 
         @Override
         public void onError(KafkaException error) {}
+
+        @Override
+        public OffsetMap getMap() {
+            return OffsetMap.EMPTY;
+        }
 
         @Override
         public OriginPosition getResumePosition() {

@@ -142,7 +142,12 @@ public final class SimulatedLog {
 
     /** Appends {@code records} with the ID and epoch of {@code producer} but no check, and returns the first offset. */
     public long appendRecords(ProducerIdentity producer, List<LogRecord> records) {
-        return addRecords(producer, LogBatch.Kind.NON_TRANSACTIONAL, "none", -1, -1, records);
+        return appendRecords(producer, -1, records);
+    }
+
+    /** Also gives the batch {@code baseSequence}. */
+    public long appendRecords(ProducerIdentity producer, int baseSequence, List<LogRecord> records) {
+        return addRecords(producer, LogBatch.Kind.NON_TRANSACTIONAL, "none", baseSequence, -1, records);
     }
 
     /** Appends {@code records} in a transaction that {@link #appendMarker} ends, and returns the first offset. */

@@ -2,123 +2,153 @@ package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
-import io.sitemirror.worker.offsetsync.StoredTail;
-import java.util.HashSet;
+import io.sitemirror.worker.offsetsync.MappedRecords;
+import io.sitemirror.worker.runtime.Cancellable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Separates a sink's batches from those of an application that forwards origin headers. Batches are added in log order.
- *
- * <p>A sink changes its producer ID only after a marker. If no earlier entry identifies it, a {@link
- * ProducerSelection} of the following batches does, and the header must be plausible.
+ * Separates a sink's batches from those of an application that forwards origin headers. No header makes a batch a
+ * copied one. Its producer ID must be in the offset map, have written a mapped record, or have written a marker: no
+ * stock producer writes both markers and non-transactional batches.
  */
 public final class CopiedBatchFilter {
-    private static final long UNKNOWN_PRODUCER_ID = -1;
+    /** An evicted verdict is looked up again. */
+    private static final int MAX_VERDICT_COUNT = 1_024;
 
-    private final Set<Long> knownProducerIds = new HashSet<>();
-    private final BiPredicate<Long, OriginHeader> isPlausible;
+    /** Whether a batch has copied records. */
+    public enum Verdict {
+        COPIED,
+        /** A marker, or another application's batch. */
+        NOT_COPIED,
+        /** The headers prove nothing, but a consumer must not pass the records. */
+        UNKNOWN
+    }
+
+    private final Long2ObjectLinkedOpenHashMap<Verdict> verdictsByProducerId = new Long2ObjectLinkedOpenHashMap<>(4);
+    private final Supplier<MappedRecords> map;
     private final long copiedEndOffset;
-    private long sinkProducerId = UNKNOWN_PRODUCER_ID;
-    private boolean producerMayChange = true;
-    private long nextOffset;
-    private @Nullable ProducerSelection selection;
+    private final Pass mainPass = new Pass();
 
-    /** Creates a filter for a scan that starts anywhere. {@code isPlausible} tests a copy offset and its header. */
-    public CopiedBatchFilter(BiPredicate<Long, OriginHeader> isPlausible) {
-        this(isPlausible, null, Long.MAX_VALUE);
+    /** Creates a filter for a scan that starts anywhere. The ranges of {@code map} must be valid for the log. */
+    public CopiedBatchFilter(Supplier<MappedRecords> map) {
+        this(map, Long.MAX_VALUE);
     }
 
-    /**
-     * Creates a filter for a scan after {@code tail}.
-     *
-     * @param copiedEndOffset the end of a batch that is known to be a sink's
-     */
-    CopiedBatchFilter(BiPredicate<Long, OriginHeader> isPlausible, @Nullable StoredTail tail, long copiedEndOffset) {
-        this.isPlausible = isPlausible;
+    /** {@code copiedEndOffset} is the end of the last copied batch. */
+    CopiedBatchFilter(Supplier<MappedRecords> map, long copiedEndOffset) {
+        this.map = map;
         this.copiedEndOffset = copiedEndOffset;
-        if (tail != null) {
-            sinkProducerId = tail.producerId();
-            producerMayChange = false;
-            nextOffset = tail.end().offset();
-        }
     }
 
-    /** Records that a sink has used {@code producerId} anywhere in the copy. */
-    public void addSinkProducerId(long producerId) {
-        knownProducerIds.add(producerId);
+    /** Classifies the next batch in log order, or the previous one again. Markers must be passed too. */
+    public Verdict classifyBatch(LogBatch batch) {
+        return mainPass.classifyBatch(batch);
     }
 
     /**
-     * Examines the batches from the next one on. Returns false if {@link #acceptBatch} should wait until {@link
-     * #continueLookAhead} has received those after {@code batches}.
+     * Looks for evidence about the producer of an {@link Verdict#UNKNOWN} batch, which {@code onFinished} can then
+     * classify again. Returns null, and never runs {@code onFinished}, if a lookup has already found none.
      */
-    public boolean startLookAhead(List<LogBatch> batches) {
-        LogBatch batch = batches.get(0);
-        if (selection != null && selection.getStartOffset() == batch.baseOffset()) {
-            return true;
+    public @Nullable Cancellable identifyProducer(
+            LogReader reader,
+            TopicIdPartition copy,
+            LogBatch batch,
+            Consumer<KafkaException> onError,
+            Runnable onFinished) {
+        if (verdictsByProducerId.containsKey(batch.producerId())) {
+            return null;
         }
-        if (batch.isMarker() || batch.baseOffset() != nextOffset) {
-            producerMayChange = true;
-            selection = null;
+        List<Long> copiedOffsets = new ArrayList<>(map.get().getAdjacentRecordOffsets(batch.baseOffset()));
+        if (copiedEndOffset != Long.MAX_VALUE) {
+            copiedOffsets.add(0, copiedEndOffset - 1);
         }
-        if (selection != null || !producerMayChange || isIdentified(batch) || !hasPlausibleHeader(batch)) {
-            return true;
-        }
-        selection = new ProducerSelection(batch.baseOffset(), this::isIdentified, this::hasPlausibleHeader);
-        return selection.addBatches(batches);
+        ProducerIdentification identification = new ProducerIdentification(this, reader, copy, batch, onError, () -> {
+            setVerdict(batch.producerId(), getVerdict(batch.producerId()));
+            onFinished.run();
+        });
+        identification.start(copiedOffsets);
+        return identification;
     }
 
-    /** Returns whether {@code batches} complete the look-ahead. */
-    boolean continueLookAhead(List<LogBatch> batches) {
-        return Objects.requireNonNull(selection).addBatches(batches);
+    Verdict getVerdict(long producerId) {
+        return verdictsByProducerId.getOrDefault(producerId, Verdict.UNKNOWN);
     }
 
-    /** Adds the next batch after {@link #startLookAhead}, and returns whether it has copied records. */
-    public boolean acceptBatch(LogBatch batch) {
-        nextOffset = batch.lastOffset() + 1;
-        if (batch.isMarker()) {
-            knownProducerIds.add(batch.producerId());
+    Verdict setVerdict(long producerId, Verdict verdict) {
+        verdictsByProducerId.putAndMoveToLast(producerId, verdict);
+        if (verdictsByProducerId.size() > MAX_VERDICT_COUNT) {
+            verdictsByProducerId.removeFirst();
         }
-        boolean identified = isIdentified(batch);
-        boolean selected = producerMayChange && selection != null && selection.getProducerId() == batch.producerId();
-        if (!identified && !(selected && hasPlausibleHeader(batch))) {
-            return false;
-        }
-        // A primary ID starts at epoch 1, and an idempotent application at 0.
-        if (identified || batch.producerEpoch() > 0) {
-            sinkProducerId = batch.producerId();
-            producerMayChange = false;
-        }
-        return true;
+        return verdict;
     }
 
-    private static boolean isIdempotent(LogBatch batch) {
-        return batch.kind() == LogBatch.Kind.NON_TRANSACTIONAL && batch.producerId() >= 0;
+    /** Learns about producers from consecutive {@code batches} of any part of the copy. */
+    void addEvidence(List<LogBatch> batches) {
+        batches.forEach(new Pass()::classifyBatch);
     }
 
-    private boolean isIdentified(LogBatch batch) {
-        return isIdempotent(batch)
-                && (batch.producerId() == sinkProducerId
-                        || knownProducerIds.contains(batch.producerId())
-                        || batch.lastOffset() + 1 == copiedEndOffset);
-    }
+    /** One sequence of batches in log order. */
+    private final class Pass {
+        private long nextOffset;
+        /** Whether every entry since a copied batch, or since a marker at offset 0, has been seen. */
+        private boolean contiguous;
 
-    private boolean hasPlausibleHeader(LogBatch batch) {
-        if (!isIdempotent(batch)) {
-            return false;
+        private boolean followsMarker;
+
+        Verdict classifyBatch(LogBatch batch) {
+            contiguous &= batch.baseOffset() == nextOffset || batch.lastOffset() + 1 == nextOffset;
+            nextOffset = batch.lastOffset() + 1;
+            if (batch.isMarker()) {
+                contiguous |= batch.baseOffset() == 0;
+                followsMarker = true;
+                setVerdict(batch.producerId(), Verdict.COPIED);
+            }
+            if (batch.kind() != LogBatch.Kind.NON_TRANSACTIONAL
+                    || batch.producerId() < 0
+                    || batch.baseOffset() >= copiedEndOffset) {
+                return Verdict.NOT_COPIED;
+            }
+            Verdict verdict = nextOffset == copiedEndOffset
+                    ? setVerdict(batch.producerId(), Verdict.COPIED)
+                    : getVerdict(batch.producerId());
+            if (verdict == Verdict.UNKNOWN) {
+                verdict = classifyNewProducer(batch, map.get());
+            }
+            if (verdict == Verdict.COPIED) {
+                contiguous = true;
+                followsMarker = false;
+            }
+            return verdict;
         }
-        try (RecordIterator records = batch.openValidRecords()) {
-            LogRecord record = records.readNext();
-            return record != null
-                    && OriginHeader.find(record.headers())
-                            .filter(header -> isPlausible.test(record.offset(), header))
-                            .isPresent();
+
+        private Verdict classifyNewProducer(LogBatch batch, MappedRecords currentMap) {
+            if (currentMap.hasSinkProducer(batch.producerId())
+                    || currentMap.mapsOffset(batch.baseOffset(), nextOffset)) {
+                return setVerdict(batch.producerId(), Verdict.COPIED);
+            }
+            // A sink changes its producer ID after a marker of the new ID, or after a claim, which has no epoch 0.
+            boolean hasAllVerdicts = verdictsByProducerId.size() < MAX_VERDICT_COUNT;
+            if (hasAllVerdicts && contiguous && (!followsMarker || batch.producerEpoch() == 0)) {
+                return setVerdict(batch.producerId(), Verdict.NOT_COPIED);
+            }
+            try (RecordIterator records = batch.openValidRecords()) {
+                LogRecord record = records.readNext();
+                boolean plausible = record != null
+                        && OriginHeader.find(record.headers())
+                                .filter(header -> currentMap.mayContainRecord(record.offset(), header))
+                                .isPresent();
+                return plausible ? Verdict.UNKNOWN : Verdict.NOT_COPIED;
+            }
         }
     }
 }

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.client.OriginHeader;
-import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
@@ -113,7 +112,7 @@ public final class MapRecovery implements Cancellable {
         }
         long lastOffset = range.getCopyEndOffset() - 1;
         AtomicBoolean confirmed = new AtomicBoolean();
-        new Replay(storedMap, storedMap, endOffset)
+        new Replay(storedMap, storedMap.withoutOffsets(), endOffset)
                 .scanHeaders(
                         lastOffset,
                         (copyOffset, header) -> {
@@ -155,6 +154,9 @@ public final class MapRecovery implements Cancellable {
         private boolean tailFound;
         private long repeatedOffset = -1;
 
+        /** The first batch after the last record whose producer is not identified. */
+        private long unknownOffset = Long.MAX_VALUE;
+
         Replay(OffsetMap storedMap, OffsetMap validMap, long endOffset) {
             this.storedMap = storedMap;
             this.validMap = validMap;
@@ -169,7 +171,7 @@ public final class MapRecovery implements Cancellable {
                         if (builder.getCopyEndOffset() == validMap.progress().copyEndOffset()) {
                             repeatedOffset = validMap.findRepeatedOffset(header);
                         }
-                        builder.replayRecord(copyOffset, header);
+                        replayRecord(copyOffset, header);
                         return repeatedOffset < 0;
                     },
                     nextOffset -> {
@@ -179,7 +181,7 @@ public final class MapRecovery implements Cancellable {
                                     replayHeaders(storedMap, logStartOffset, repeatedOffset, endOffset));
                             return;
                         }
-                        builder.advanceCopyEnd(endOffset, leaderEpoch);
+                        builder.advanceCopyEnd(Math.min(endOffset, unknownOffset), leaderEpoch);
                         builder.restoreTrailingProgress(storedMap);
                         if (prefix != null && builder.getOriginEnd() == null) {
                             builder.startSegment(prefix.originEnd());
@@ -193,10 +195,18 @@ public final class MapRecovery implements Cancellable {
             scanHeaders(
                     startOffset,
                     (copyOffset, header) -> {
-                        builder.replayRecord(copyOffset, header);
+                        replayRecord(copyOffset, header);
                         return false;
                     },
                     nextOffset -> skipToTail(nextOffset, MIN_TAIL_OFFSET_COUNT));
+        }
+
+        private void replayRecord(long copyOffset, OriginHeader header) {
+            if (unknownOffset < copyOffset) {
+                builder.skipTo(copyOffset);
+            }
+            unknownOffset = Long.MAX_VALUE;
+            builder.replayRecord(copyOffset, header);
         }
 
         private void skipToTail(long mappedEndOffset, long tailOffsetCount) {
@@ -208,6 +218,7 @@ public final class MapRecovery implements Cancellable {
                     endOffset - tailOffsetCount,
                     (copyOffset, header) -> {
                         tailFound = true;
+                        unknownOffset = Long.MAX_VALUE;
                         builder.skipToRecord(copyOffset, header);
                         return false;
                     },
@@ -226,17 +237,16 @@ public final class MapRecovery implements Cancellable {
                 completionHandler.accept(endOffset);
                 return;
             }
-            StoredTail tail = validMap.getStoredTail();
-            boolean followsTail =
-                    tail != null && startOffset == validMap.progress().copyEndOffset();
-            CopiedBatchFilter filter = new CopiedBatchFilter(
-                    (offset, header) -> !followsTail || builder.continuesSegment(header),
-                    followsTail ? tail : null,
-                    copiedEndOffset);
+            CopiedBatchFilter filter = new CopiedBatchFilter(() -> validMap, copiedEndOffset);
             reader.scanHeaders(startOffset, endOffset, leaderEpoch, filter, new PartitionReader.HeaderListener() {
                 @Override
                 public boolean onHeader(long copyOffset, OriginHeader header) {
                     return copyOffset >= copiedEndOffset || headerHandler.test(copyOffset, header);
+                }
+
+                @Override
+                public void onUnknownBatch(long copyOffset) {
+                    unknownOffset = Math.min(unknownOffset, copyOffset);
                 }
 
                 @Override

@@ -27,11 +27,14 @@ public final class PartitionReader {
 
     /** Receives the result of {@link #scanHeaders}. */
     public interface HeaderListener {
-        /** Receives the next record that has an origin header, and returns whether the scan should continue. */
+        /** Receives the next copied record, and returns whether the scan should continue. */
         boolean onHeader(long copyOffset, OriginHeader header);
 
-        /** Receives the next transaction marker. */
-        default void onMarker() {}
+        /** Receives the next marker, or batch of another application. */
+        default void onUncopiedBatch(LogBatch batch) {}
+
+        /** Receives the first offset of a batch that may have copied records, but whose headers cannot be trusted. */
+        void onUnknownBatch(long copyOffset);
 
         /** Returns whether to fetch again after a response that ended at {@code nextOffset}. */
         boolean shouldFetch(long nextOffset);
@@ -98,12 +101,7 @@ public final class PartitionReader {
                         reader.findEpochEnd(partition.topicPartition(), leaderEpoch, callback, this::reportProblem));
     }
 
-    /** Reads the headers from {@code startOffset} up to {@code endOffset}, which {@code maxLeaderEpoch} had reached. */
-    public void scanHeaders(long startOffset, long endOffset, int maxLeaderEpoch, HeaderListener listener) {
-        scanHeaders(startOffset, endOffset, maxLeaderEpoch, new CopiedBatchFilter((offset, header) -> true), listener);
-    }
-
-    /** Scans the headers of the batches that {@code filter} accepts. */
+    /** Scans the headers of the copied batches from {@code startOffset} up to {@code endOffset}, which {@code maxLeaderEpoch} had reached. */
     public void scanHeaders(
             long startOffset, long endOffset, int maxLeaderEpoch, CopiedBatchFilter filter, HeaderListener listener) {
         new HeaderScan(endOffset, maxLeaderEpoch, filter, listener).openCursor(startOffset);
@@ -157,10 +155,7 @@ public final class PartitionReader {
         private final CopiedBatchFilter filter;
         private final HeaderListener listener;
         private long endOffset;
-        /** Where the cursor started, or during a look-ahead where the scan continues. */
-        private long resumeOffset;
-
-        private boolean lookingAhead;
+        private long cursorStartOffset;
 
         HeaderScan(long endOffset, int maxLeaderEpoch, CopiedBatchFilter filter, HeaderListener listener) {
             this.filter = filter;
@@ -170,24 +165,16 @@ public final class PartitionReader {
         }
 
         void openCursor(long offset) {
-            resumeOffset = offset;
+            cursorStartOffset = offset;
             register(reader.openCursor(partition, LogPosition.ofOffset(offset), IsolationLevel.READ_UNCOMMITTED, this));
         }
 
         @Override
         public void onChunk(LogChunk chunk) {
+
             long nextOffset = chunk.nextPosition().offset();
             boolean atLogEnd = nextOffset >= chunk.highWatermark();
-            if (lookingAhead) {
-                if (filter.continueLookAhead(chunk.batches()) || atLogEnd) {
-                    lookingAhead = false;
-                    finish();
-                    openCursor(resumeOffset);
-                }
-                return;
-            }
-            for (int index = 0; index < chunk.batches().size(); index++) {
-                LogBatch batch = chunk.batches().get(index);
+            for (LogBatch batch : chunk.batches()) {
                 if (batch.baseOffset() >= endOffset) {
                     break;
                 }
@@ -195,18 +182,16 @@ public final class PartitionReader {
                     abort();
                     return;
                 }
-                if (!filter.startLookAhead(
-                                chunk.batches().subList(index, chunk.batches().size()))
-                        && !atLogEnd) {
-                    lookingAhead = true;
-                    resumeOffset = Math.max(resumeOffset, batch.baseOffset());
-                    return;
-                }
-                if (batch.isMarker()) {
-                    listener.onMarker();
-                }
-                if (filter.acceptBatch(batch)) {
-                    deliverHeaders(batch);
+                switch (filter.classifyBatch(batch)) {
+                    case COPIED -> deliverHeaders(batch);
+                    case NOT_COPIED -> listener.onUncopiedBatch(batch);
+                    case UNKNOWN -> {
+                        long offset = Math.max(cursorStartOffset, batch.baseOffset());
+                        if (identifyProducer(batch, offset)) {
+                            return;
+                        }
+                        listener.onUnknownBatch(offset);
+                    }
                 }
             }
             if (nextOffset >= endOffset || !listener.shouldFetch(nextOffset)) {
@@ -230,6 +215,19 @@ public final class PartitionReader {
         @Override
         public void onError(KafkaException error) {
             reportProblem(error);
+        }
+
+        /** Returns whether the scan is suspended for a lookup, after which it continues at {@code offset}. */
+        private boolean identifyProducer(LogBatch batch, long offset) {
+            Cancellable lookup = filter.identifyProducer(reader, partition, batch, this::onError, () -> {
+                finish();
+                openCursor(offset);
+            });
+            if (lookup != null) {
+                finish();
+                register(lookup);
+            }
+            return lookup != null;
         }
 
         private void deliverHeaders(LogBatch batch) {

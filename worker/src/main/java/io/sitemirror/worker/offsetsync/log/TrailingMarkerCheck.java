@@ -1,7 +1,9 @@
 package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 
 /** Proves that a part of a copy consists of markers, so that neither retention nor compaction has removed a record. */
 public final class TrailingMarkerCheck implements PartitionReader.HeaderListener {
@@ -22,6 +24,7 @@ public final class TrailingMarkerCheck implements PartitionReader.HeaderListener
                     startOffset,
                     end.offset(),
                     end.leaderEpoch(),
+                    new CopiedBatchFilter(() -> OffsetMap.EMPTY, startOffset),
                     new TrailingMarkerCheck(end.offset() - startOffset, onProven));
         }
     }
@@ -32,9 +35,12 @@ public final class TrailingMarkerCheck implements PartitionReader.HeaderListener
     }
 
     @Override
-    public void onMarker() {
-        missingMarkerCount--;
+    public void onUncopiedBatch(LogBatch batch) {
+        missingMarkerCount -= batch.isMarker() ? 1 : 0;
     }
+
+    @Override
+    public void onUnknownBatch(long copyOffset) {}
 
     @Override
     public boolean shouldFetch(long nextOffset) {

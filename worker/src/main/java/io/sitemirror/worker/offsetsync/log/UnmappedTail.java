@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import java.time.Duration;
 
 /**
@@ -14,6 +15,7 @@ public final class UnmappedTail implements PartitionReader.HeaderListener {
     private final Runnable onScanned;
     private long markersEndOffset;
     private long recordOffset = -1;
+    private long unknownOffset = Long.MAX_VALUE;
     private boolean scanning;
 
     public UnmappedTail(PartitionReader reader, Runnable onScanned) {
@@ -21,13 +23,29 @@ public final class UnmappedTail implements PartitionReader.HeaderListener {
         this.onScanned = onScanned;
     }
 
-    /** Returns whether no copied record lies from {@code mappedEndOffset} up to {@code endOffset}. If that is unknown, starts a scan and returns false. */
-    public boolean hasNoRecords(long mappedEndOffset, long endOffset, int leaderEpoch) {
+    /** Returns whether no copied record lies from the end of {@code map} up to {@code endOffset}.
+     * If that is unknown, starts a scan and returns false. */
+    public boolean hasNoRecords(OffsetMap map, long endOffset, int leaderEpoch) {
+        long mappedEndOffset = map.progress().copyEndOffset();
+        if (unknownOffset < mappedEndOffset && !scanning) {
+            unknownOffset = Long.MAX_VALUE;
+            markersEndOffset = 0;
+        }
         if (endOffset > markersEndOffset && recordOffset < mappedEndOffset && !scanning) {
             scanning = true;
-            reader.scanHeaders(mappedEndOffset, endOffset, leaderEpoch, this);
+            reader.scanHeaders(mappedEndOffset, endOffset, leaderEpoch, new CopiedBatchFilter(() -> map), this);
         }
         return endOffset <= markersEndOffset;
+    }
+
+    /** Returns whether the scans found a batch below {@code endOffset} that may be a copied one. */
+    public boolean hasUnknownBatch(long endOffset) {
+        return unknownOffset < endOffset;
+    }
+
+    @Override
+    public void onUnknownBatch(long copyOffset) {
+        unknownOffset = Math.min(unknownOffset, copyOffset);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.offsetsync.MappedRecords;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.ArrayList;
@@ -18,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param segments in copy order; empty until the stream has started
  * @param losses in copy order; an entry may span several losses
+ * @param sinkProducerIds producer IDs of copied batches, least recently used first. An ID may be missing.
  */
-public record OffsetMap(List<Segment> segments, List<RetentionLoss> losses, SyncProgress progress) {
+public record OffsetMap(
+        List<Segment> segments, List<RetentionLoss> losses, List<Long> sinkProducerIds, SyncProgress progress)
+        implements MappedRecords {
+    /** A takeover adds an ID only if it copies old timestamps, or if its transactional ID has expired. */
+    public static final int MAX_PRODUCER_COUNT = 128;
+
     public static final int MAX_LOSS_COUNT = 16;
     public static final int MAX_RANGE_COUNT = 32;
     public static final int MAX_SEGMENT_COUNT = 16;
@@ -27,6 +34,10 @@ public record OffsetMap(List<Segment> segments, List<RetentionLoss> losses, Sync
             List.of(),
             List.of(),
             new SyncProgress(new SyncVersion(-1, -1, 0, 0), -1, 0, LogPosition.ofOffset(0), false, List.of(), null));
+
+    public OffsetMap(List<Segment> segments, List<RetentionLoss> losses, SyncProgress progress) {
+        this(segments, losses, List.of(), progress);
+    }
 
     public SyncVersion getVersion() {
         return progress.version();
@@ -86,7 +97,7 @@ public record OffsetMap(List<Segment> segments, List<RetentionLoss> losses, Sync
         return index;
     }
 
-    /** Returns false if this map shows that the record at {@code copyOffset} is not the copy that {@code header} names. */
+    @Override
     public boolean mayContainRecord(long copyOffset, OriginHeader header) {
         int segmentIndex = findSegmentIndex(copyOffset);
         if (segmentIndex < 0 || copyOffset >= progress.copyEndOffset()) {
@@ -99,6 +110,38 @@ public record OffsetMap(List<Segment> segments, List<RetentionLoss> losses, Sync
         return progress.ranges().stream()
                 .filter(range -> findSegmentIndex(range.copyOffset()) == segmentIndex)
                 .allMatch(range -> range.permitsRecord(copyOffset, header.offset()));
+    }
+
+    @Override
+    public boolean hasSinkProducer(long producerId) {
+        LastRecord lastRecord = progress.lastRecord();
+        return (lastRecord != null && lastRecord.producerId() == producerId) || sinkProducerIds.contains(producerId);
+    }
+
+    @Override
+    public boolean mapsOffset(long startOffset, long endOffset) {
+        return progress.ranges().stream()
+                .anyMatch(range -> range.getCopyEndOffset() > startOffset && range.copyOffset() < endOffset);
+    }
+
+    @Override
+    public List<Long> getAdjacentRecordOffsets(long copyOffset) {
+        List<OffsetRange> ranges = progress.ranges();
+        int nextIndex = (int)
+                ranges.stream().filter(range -> range.copyOffset() < copyOffset).count();
+        List<Long> offsets = new ArrayList<>();
+        if (nextIndex > 0) {
+            offsets.add(ranges.get(nextIndex - 1).getCopyEndOffset() - 1);
+        }
+        if (nextIndex < ranges.size()) {
+            offsets.add(ranges.get(nextIndex).copyOffset());
+        }
+        return offsets;
+    }
+
+    /** Returns an empty map with what this one knows about producers, which no truncation invalidates. */
+    public OffsetMap withoutOffsets() {
+        return new OffsetMap(List.of(), List.of(), sinkProducerIds, EMPTY.progress);
     }
 
     /** Returns the end of the last range that has at most {@code maxLeaderEpoch} and ends after {@code minCopyOffset}. */
@@ -197,7 +240,7 @@ public record OffsetMap(List<Segment> segments, List<RetentionLoss> losses, Sync
         }
         ranges.addAll(update.ranges());
         RangeAccumulator.evictRanges(ranges, MAX_RANGE_COUNT);
-        return new OffsetMap(segments, losses, withRanges(update, List.copyOf(ranges)));
+        return new OffsetMap(segments, losses, sinkProducerIds, withRanges(update, List.copyOf(ranges)));
     }
 
     /** Returns the progress without the ranges that a reader which knows the copy up to {@code copyOffset} has. */
@@ -228,7 +271,7 @@ public record OffsetMap(List<Segment> segments, List<RetentionLoss> losses, Sync
                     ranges);
         }
         if (segments.isEmpty() || hasEvictedSegments()) {
-            return EMPTY;
+            return withoutOffsets();
         }
         // The start position outlives all records: with "start: latest" it could not be resolved again.
         OriginPosition start = segments.get(0).start();
@@ -258,6 +301,7 @@ public record OffsetMap(List<Segment> segments, List<RetentionLoss> losses, Sync
                 losses.stream()
                         .filter(loss -> loss.copyOffset() < copyEndOffset)
                         .toList(),
+                sinkProducerIds,
                 new SyncProgress(version, progress.localLeaderEpoch(), copyEndOffset, originEnd, false, ranges, null));
     }
 

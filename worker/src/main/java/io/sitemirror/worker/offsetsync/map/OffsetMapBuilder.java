@@ -14,6 +14,7 @@ public final class OffsetMapBuilder {
     private RangeAccumulator ranges;
     private List<RetentionLoss> losses;
     private List<Segment> segments;
+    private List<Long> sinkProducerIds;
     private long segmentCount;
     private int localLeaderEpoch;
     private long copyEndOffset;
@@ -28,12 +29,16 @@ public final class OffsetMapBuilder {
         this.losses = map.losses();
         this.ranges = new RangeAccumulator(progress.ranges(), map.getRecordsEndOffset(), OffsetMap.MAX_RANGE_COUNT);
         this.segments = map.segments();
+        this.sinkProducerIds = map.sinkProducerIds();
         this.segmentCount = progress.version().segmentCount();
         this.localLeaderEpoch = localLeaderEpoch;
         this.copyEndOffset = progress.copyEndOffset();
         this.originEndLeaderEpoch = progress.originEnd().leaderEpoch();
         this.originEndOffset = progress.originEnd().offset();
         this.endsWithLoss = progress.endsWithLoss();
+        if (progress.lastRecord() != null) {
+            addSinkProducer(progress.lastRecord().producerId());
+        }
     }
 
     /** Returns the position up to which the copy is complete, or null if the stream has not started. */
@@ -77,9 +82,25 @@ public final class OffsetMapBuilder {
 
     /** Describes the record at {@code copyOffset}, unless it is not the last one that was added. */
     public void setLastRecord(long copyOffset, LastRecord record) {
+        addSinkProducer(record.producerId());
         if (copyOffset + 1 == ranges.getEmptyFromOffset()) {
             lastRecord = record;
         }
+    }
+
+    private void addSinkProducer(long producerId) {
+        if (!sinkProducerIds.isEmpty() && sinkProducerIds.get(sinkProducerIds.size() - 1) == producerId) {
+            return;
+        }
+        List<Long> ids = new ArrayList<>(sinkProducerIds);
+        ids.remove(Long.valueOf(producerId));
+        ids.add(producerId);
+        sinkProducerIds = List.copyOf(ids.subList(Math.max(0, ids.size() - OffsetMap.MAX_PRODUCER_COUNT), ids.size()));
+    }
+
+    /** Leaves the offsets from the last record up to {@code copyOffset}, that of the next one, unmapped. */
+    public void skipTo(long copyOffset) {
+        ranges.skipTo(copyOffset);
     }
 
     /** Returns whether a record with {@code header} can be the next one of the current segment. */
@@ -149,6 +170,7 @@ public final class OffsetMapBuilder {
      * information. Does nothing if the log lost that record before the prefix was recovered.
      */
     public void replacePrefix(OffsetMapBuilder prefix, long endOffset) {
+        prefix.sinkProducerIds.forEach(this::addSinkProducer);
         if (endOffset == 0 || prefix.ranges.getEmptyFromOffset() != endOffset) {
             return;
         }
@@ -171,6 +193,7 @@ public final class OffsetMapBuilder {
         return new OffsetMap(
                 segments,
                 losses,
+                sinkProducerIds,
                 new SyncProgress(
                         new SyncVersion(fenceLeaderEpoch, fenceOffset, segmentCount, sequence),
                         localLeaderEpoch,

@@ -85,7 +85,25 @@ public record CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
         OffsetRange next = split.next();
         long offset =
                 next == null ? map.progress().copyEndOffset() : Math.max(next.copyOffset(), query.getBoundary(next));
-        return log.createPosition(offset, classify(position, segmentIndex, split, offset));
+        Kind kind = classify(position, segmentIndex, split, offset);
+        if (next == null
+                || !hasUnknownBatch(split, offset)
+                || (kind == Kind.EXACT && next.originOffset() == position.offset())) {
+            return log.createPosition(offset, kind);
+        }
+        OffsetRange previous = split.previous();
+        boolean followsPrevious = previous != null && previous.getOriginEndOffset() == position.offset();
+        return log.createPosition(split.getUnmappedStartOffset(0), followsPrevious ? kind : Kind.BEFORE_GAP);
+    }
+
+    /** Returns whether a batch that may be a copied one lies between {@code offset} and the last known record. */
+    public boolean followsUnknownBatch(long offset) {
+        RangeSplit split = findSplit(new SplitQuery.AtCopyOffset(offset));
+        return split == null || hasUnknownBatch(split, offset);
+    }
+
+    boolean hasUnknownBatch(RangeSplit split, long endOffset) {
+        return endOffset > log.getStartOffset() && headers.hasUnknownBatch(split.getUnmappedStartOffset(0), endOffset);
     }
 
     private Kind classify(OriginPosition position, int segmentIndex, RangeSplit split, long offset) {

@@ -158,6 +158,14 @@ public final class GapSearch {
         RangeSplit split = search.findSplit(query);
         pending |= split == null;
         OffsetRange next = split == null ? null : split.next();
-        return next == null ? NO_RECORD : Math.max(next.copyOffset(), query.getBoundary(next));
+        if (split == null || next == null) {
+            return NO_RECORD;
+        }
+        long offset = Math.max(next.copyOffset(), query.getBoundary(next));
+        if (search.hasUnknownBatch(split, offset)) {
+            // The gap may start anywhere in that batch.
+            firstOffset = Math.min(firstOffset, split.getUnmappedStartOffset(0));
+        }
+        return offset;
     }
 }

@@ -4,7 +4,6 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.offsetsync.log.CopiedBatchFilter;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
-import io.sitemirror.worker.offsetsync.map.LastRecord;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
 import io.sitemirror.worker.offsetsync.map.RangeAccumulator;
@@ -59,6 +58,8 @@ public final class HeaderCache {
     private final Budget budget;
 
     private boolean loading;
+    private long minUnknownOffset = Long.MAX_VALUE;
+    private long maxUnknownOffset = -1;
 
     HeaderCache(PartitionReader reader, LocalLog log, Budget budget) {
         this.reader = reader;
@@ -74,6 +75,13 @@ public final class HeaderCache {
     void clear() {
         ranges.clear();
         loading = false;
+        minUnknownOffset = Long.MAX_VALUE;
+        maxUnknownOffset = -1;
+    }
+
+    /** Returns whether the ranges may omit a batch in the given offsets because its producer is not identified. */
+    boolean hasUnknownBatch(long startOffset, long endOffset) {
+        return Math.max(startOffset, minUnknownOffset) < Math.min(endOffset, maxUnknownOffset + 1);
     }
 
     boolean isLoading() {
@@ -87,11 +95,7 @@ public final class HeaderCache {
         int margin = budget.maxWindowRangeCount / 8;
         long startOffset = Math.max(split.getUnmappedStartOffset(log.getStartOffset()), probeOffset - margin);
         WindowLoader loader = new WindowLoader(startOffset, probeOffset + margin, next, map, onFinished);
-        CopiedBatchFilter filter = new CopiedBatchFilter(loader::mayBeNextRecord);
-        LastRecord lastRecord = map.progress().lastRecord();
-        if (lastRecord != null) {
-            filter.addSinkProducerId(lastRecord.producerId());
-        }
+        CopiedBatchFilter filter = new CopiedBatchFilter(() -> map);
         reader.scanHeaders(startOffset, next.emptyFromOffset(), log.getLeaderEpoch(), filter, loader);
     }
 
@@ -108,8 +112,6 @@ public final class HeaderCache {
         private final OffsetRange next;
         private final OffsetMap map;
         private final Runnable onFinished;
-        private long lastCopyOffset;
-        private long lastOriginOffset = -1;
 
         WindowLoader(long startOffset, long minEndOffset, OffsetRange next, OffsetMap map, Runnable onFinished) {
             this.accumulator = new RangeAccumulator(List.of(), startOffset, budget.maxWindowRangeCount);
@@ -119,21 +121,22 @@ public final class HeaderCache {
             this.onFinished = onFinished;
         }
 
-        /** Origin offsets increase within a segment, whereas a record that is published again repeats an earlier one. */
-        boolean mayBeNextRecord(long copyOffset, OriginHeader header) {
-            if (header.offset() <= lastOriginOffset) {
-                int segmentIndex = map.findSegmentIndex(copyOffset);
-                if (segmentIndex >= 0 && segmentIndex == map.findSegmentIndex(lastCopyOffset)) {
-                    return false;
-                }
-            }
-            return map.mayContainRecord(copyOffset, header);
+        @Override
+        public void onUnknownBatch(long copyOffset) {
+            minUnknownOffset = Math.min(minUnknownOffset, copyOffset);
+            maxUnknownOffset = Math.max(maxUnknownOffset, copyOffset);
         }
 
         @Override
         public boolean onHeader(long copyOffset, OriginHeader header) {
-            lastCopyOffset = copyOffset;
-            lastOriginOffset = header.offset();
+            int segmentIndex = map.findSegmentIndex(copyOffset);
+            if (segmentIndex >= 0
+                    && !header.topicId().equals(map.getSegmentEnd(segmentIndex).topicId())) {
+                // The map was rebuilt before this record's producer was identified, and lacks its segment.
+                onUnknownBatch(copyOffset);
+                return true;
+            }
+
             accumulator.addRecord(copyOffset, header.leaderEpoch(), header.offset());
             return accumulator.getRangeCount() < budget.maxWindowRangeCount;
         }

@@ -85,6 +85,10 @@ public final class HeaderSearch {
         return query.findProbeOffset(search.split, log.getStartOffset()) == SplitQuery.NO_PROBE ? search.split : null;
     }
 
+    boolean hasUnknownBatch(long startOffset, long endOffset) {
+        return cache.hasUnknownBatch(startOffset, endOffset);
+    }
+
     /** Discards all results. The reader's operations must have been cancelled. */
     public void clear() {
         searches.clear();

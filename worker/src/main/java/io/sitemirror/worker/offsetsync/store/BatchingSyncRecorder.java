@@ -1,6 +1,5 @@
 package io.sitemirror.worker.offsetsync.store;
 
-import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
@@ -287,8 +286,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         }
 
         @Override
-        public boolean mayContainRecord(long copyOffset, OriginHeader header) {
-            return builder.build(fenceLeaderEpoch, fenceOffset, sequence).mayContainRecord(copyOffset, header);
+        public OffsetMap getMap() {
+            return builder.build(fenceLeaderEpoch, fenceOffset, sequence);
         }
 
         @Override
@@ -340,6 +339,7 @@ public final class BatchingSyncRecorder implements SyncRecorder {
             if (archiver != null) {
                 archiver.storeFullBlocks(localLeaderEpoch);
             }
+
             markChanged();
         }
 

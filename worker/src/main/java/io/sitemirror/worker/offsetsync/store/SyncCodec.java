@@ -64,7 +64,7 @@ final class SyncCodec {
             snapshot.addLosses(encodeSegment(new Segment(
                     loss.copyOffset(), loss.gap().end(), new LogPosition(start.leaderEpoch(), start.offset()))));
         }
-        return snapshot.build().toByteArray();
+        return snapshot.addAllSinkProducerIds(map.sinkProducerIds()).build().toByteArray();
     }
 
     private static StoredSyncSegment.Builder encodeSegment(Segment segment) {
@@ -93,7 +93,12 @@ final class SyncCodec {
                                         loss.previousEnd().offset()),
                                 loss.start())))
                 .toList();
-        return new OffsetMap(decodeSegments(snapshot.getSegmentsList(), progress), losses, progress);
+        checkBounds("producer count", snapshot.getSinkProducerIdsCount(), 0, OffsetMap.MAX_PRODUCER_COUNT);
+        return new OffsetMap(
+                decodeSegments(snapshot.getSegmentsList(), progress),
+                losses,
+                List.copyOf(snapshot.getSinkProducerIdsList()),
+                progress);
     }
 
     private static List<Segment> decodeSegments(List<StoredSyncSegment> stored, SyncProgress progress)

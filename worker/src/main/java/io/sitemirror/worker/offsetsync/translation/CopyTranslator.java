@@ -210,14 +210,17 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (clampedOffset == LocalLog.PENDING
                 || (clampedOffset == readEndOffset
                         && readEndOffset > mappedEndOffset
-                        && !unmappedTail.hasNoRecords(mappedEndOffset, readEndOffset, log.getLeaderEpoch()))) {
+                        && !unmappedTail.hasNoRecords(currentSearch.map(), readEndOffset, log.getLeaderEpoch()))) {
             tailProbe.startPolling();
             return null;
         }
-        return currentSearch.map().segments().isEmpty()
+        ConvertedCommit result = currentSearch.map().segments().isEmpty()
                 ? new ConvertedCommit(
                         new OriginPosition(originTopicId, OriginPosition.UNKNOWN_EPOCH, 0), true, List.of())
                 : convertMappedOffset(currentSearch, Math.min(clampedOffset, mappedEndOffset));
+        return result != null && clampedOffset > mappedEndOffset && unmappedTail.hasUnknownBatch(clampedOffset)
+                ? result.toInexact()
+                : result;
     }
 
     @Override
@@ -281,7 +284,8 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (!storeLoaded) {
             inexactBeforeLoad = true;
         }
-        return new ConvertedCommit(result.position(), !compacted, result.gaps());
+        return new ConvertedCommit(
+                result.position(), !compacted && !currentSearch.followsUnknownBatch(offset), result.gaps());
     }
 
     @Override

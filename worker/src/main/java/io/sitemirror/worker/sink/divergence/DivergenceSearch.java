@@ -34,6 +34,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
     record Result(OriginPosition resumePosition, @Nullable RecordFingerprint lastCommonRecord, long firstLostOffset) {}
 
     private final SearchScope scope;
+    private final CopiedBatchFilter filter;
     private final Divergence divergence;
     private final Consumer<Result> onResult;
 
@@ -61,6 +62,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
         this.scope = scope;
         this.divergence = divergence;
         this.onResult = onResult;
+        filter = new CopiedBatchFilter(scope.recorder()::getMap);
         commonEnd = divergence.reported();
         firstLostOffset = commonEnd.offset();
         endsWithinReportedEpoch =
@@ -99,14 +101,21 @@ final class DivergenceSearch implements LogListener, Cancellable {
 
     @Override
     public void onChunk(LogChunk chunk) {
-        CopiedBatchFilter filter = new CopiedBatchFilter(scope.recorder()::mayContainRecord);
-        for (int index = 0; index < chunk.batches().size(); index++) {
-            LogBatch batch = chunk.batches().get(index);
+        for (LogBatch batch : chunk.batches()) {
             if (batch.isMarker() && batch.baseOffset() == expectedRecordOffset) {
                 expectedRecordOffset++;
             }
-            filter.startLookAhead(chunk.batches().subList(index, chunk.batches().size()));
-            if (!filter.acceptBatch(batch)) {
+            CopiedBatchFilter.Verdict verdict = filter.classifyBatch(batch);
+            Cancellable lookup = verdict == CopiedBatchFilter.Verdict.UNKNOWN
+                    ? filter.identifyProducer(scope.reader(), scope.copy(), batch, this::onError, this::readProbe)
+                    : null;
+            if (lookup != null) {
+                operation.cancel();
+                operation = lookup;
+                return;
+            }
+            if (verdict != CopiedBatchFilter.Verdict.COPIED) {
+
                 continue;
             }
             try (RecordIterator records = batch.records().get()) {
@@ -154,9 +163,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
                 probeOffset = segmentStart < endOffset ? Math.max(probeOffset, segmentStart) : probeOffset;
             }
             distance = Math.min(2 * distance, endOffset);
-            expectedRecordOffset = probeOffset;
-            operation = scope.reader()
-                    .openCursor(scope.copy(), LogPosition.ofOffset(probeOffset), IsolationLevel.READ_UNCOMMITTED, this);
+            readProbe();
             return;
         }
         OriginPosition position = endsWithinReportedEpoch ? divergence.reported() : findCommonEnd();
@@ -186,6 +193,12 @@ final class DivergenceSearch implements LogListener, Cancellable {
         return offset > commonEnd.offset()
                 ? new OriginPosition(reported.topicId(), copiedEnd.leaderEpoch(), offset)
                 : commonEnd;
+    }
+
+    private void readProbe() {
+        expectedRecordOffset = probeOffset;
+        operation = scope.reader()
+                .openCursor(scope.copy(), LogPosition.ofOffset(probeOffset), IsolationLevel.READ_UNCOMMITTED, this);
     }
 
     private void examineRecord(LogRecord record, OriginHeader header) {

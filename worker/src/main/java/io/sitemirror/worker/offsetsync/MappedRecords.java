@@ -1,0 +1,19 @@
+package io.sitemirror.worker.offsetsync;
+
+import io.sitemirror.client.OriginHeader;
+import java.util.List;
+
+/** What a copy's offset syncs show about which of its records were copied. */
+public interface MappedRecords {
+    /** Returns true if {@code producerId} is known to have written copied records. */
+    boolean hasSinkProducer(long producerId);
+
+    /** Returns whether a range has any copy offset from {@code startOffset} up to {@code endOffset}. */
+    boolean mapsOffset(long startOffset, long endOffset);
+
+    /** Returns the offsets of the nearest mapped records before and after the unmapped {@code copyOffset}. */
+    List<Long> getAdjacentRecordOffsets(long copyOffset);
+
+    /** Returns false if the record at {@code copyOffset} is known not to be the copy that {@code header} names. */
+    boolean mayContainRecord(long copyOffset, OriginHeader header);
+}
