@@ -50,7 +50,7 @@ final class SimulatedSite extends AbstractSite {
             String origin = getOrigin(partition);
             long originOffset = offset - getShift(origin);
             long endOffset = endOffsets.get(origin);
-            return originOffset > endOffset + foreignRecordCount
+            return originOffset > endOffset + foreignRecordCount + markerCount
                     ? null
                     : new OriginPosition(TOPIC_ID, 0, Math.min(originOffset, endOffset));
         }
@@ -70,7 +70,7 @@ final class SimulatedSite extends AbstractSite {
             }
             long offset = Math.min(position.offset(), endOffsets.get(origin));
             return new LocalPosition(
-                    offset + getShift(origin),
+                    offset + getShift(origin) + (offset == endOffsets.get(origin) ? markerCount : 0),
                     offset < position.offset() ? LocalPosition.Kind.CLAMPED : LocalPosition.Kind.EXACT);
         }
 
@@ -135,6 +135,9 @@ final class SimulatedSite extends AbstractSite {
 
     /** Whether such commits convert as after a confirmed log end. Otherwise they are pending. */
     boolean commitsBeyondEndKeepPosition;
+
+    /** How many markers follow the last record of every partition. A translation passes them. */
+    long markerCount;
 
     /** How many records another replicator has appended to every partition. */
     long foreignRecordCount;

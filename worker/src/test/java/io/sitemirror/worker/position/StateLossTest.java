@@ -139,6 +139,22 @@ class StateLossTest extends CommitScenario {
     }
 
     @Test
+    void translatedRewindIsRecognizedAfterATakeoverHasAppendedMarkers() {
+        east.setEndOffset(ORIGIN, 20);
+        commitAndWait(north, 20);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(2);
+
+        east.markerCount = 2;
+        deleteState(east, false);
+        mesh.advanceSeconds(10);
+        east.setEndOffset(ORIGIN, 1_000);
+        commitAndWait(east, 800);
+
+        assertPositions(800, 800, 800);
+    }
+
+    @Test
     void takeoverAfterACopysDeletionLowersNoOtherSite() {
         commitAndBackUp(east, 200);
         commitAndWait(east, 900);

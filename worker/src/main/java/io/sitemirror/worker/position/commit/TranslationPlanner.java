@@ -200,7 +200,7 @@ public final class TranslationPlanner {
             state.confirmTopic(position, offsets);
         }
         if (state.recovery.isUnconfirmed(position) && state.getScope().includesPartition(position.partition)) {
-            state.recovery.confirmTranslation(position, checkpoint -> selector.findLocalPosition(position, checkpoint));
+            state.recovery.confirmTranslation(position, offsets);
         }
         MergeResult merge = position.mergeVersions();
         boolean isAbsent = position.getCommittedOffset() == PositionState.NO_OFFSET;

@@ -1,6 +1,8 @@
 package io.sitemirror.worker.position.state;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.Lineage;
@@ -8,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +77,16 @@ public final class CheckpointRecovery {
     }
 
     /** Gives an unconfirmed translation, and the commits that continue it, the lineage of the checkpoint that has its offset. */
-    public void confirmTranslation(PositionState position, Function<Checkpoint, @Nullable LocalPosition> translator) {
+    public void confirmTranslation(PositionState position, OffsetTranslator offsets) {
         if (!isUnconfirmed(position) || position.getUnconvertedCommit() != null) {
+            return;
+        }
+        // Markers that were appended since can have moved the translation of the same position.
+        long offset = Objects.requireNonNull(unconfirmedOffsets.get(position));
+        OriginPosition origin = offsets.toOrigin(position.partition, offset, OriginPosition.UNKNOWN_EPOCH);
+        LocalPosition current = origin == null ? null : offsets.toLocal(position.partition, origin);
+        if (current == null) {
+            state.suspendPosition(position);
             return;
         }
         boolean finished = firstImportFinished;
@@ -85,12 +94,15 @@ public final class CheckpointRecovery {
             if (checkpoint.getSite().equals(state.getScope().site())) {
                 continue;
             }
-            LocalPosition local = translator.apply(checkpoint);
+            LocalPosition local = offsets.toLocal(
+                    position.partition,
+                    checkpoint.position(),
+                    checkpoint.version().details().gaps());
             if (local == null) {
                 state.suspendPosition(position);
                 finished = false;
             } else if (local.kind() == LocalPosition.Kind.EXACT
-                    && Long.valueOf(local.offset()).equals(unconfirmedOffsets.get(position))) {
+                    && (local.offset() == offset || local.offset() == current.offset())) {
                 continueLineage(position, checkpoint.version().lineage());
             }
         }
