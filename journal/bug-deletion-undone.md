@@ -14,7 +14,11 @@
 **Fix.** Each site stores whether the group last ran there (`ActiveSiteTracker`). There, a removal is a retirement with a new lineage, and so supersedes every run that the site knew.
 A seed after it does too. That site also adopts a translation whose source has retired it. The first commit of a group or topic after a removal sets a stored flag in the other removed positions, until they are seeded.
 
+**A bug of that fix.** An independent review ran a trial at a cut-off site and deleted it there. The retirement carried the trial's position to the real group's site, which skipped 700 records.
+A retirement with a new lineage now raises no offset, and a site whose group has committed during the cut adopts its own. That site cannot tell this from a group that ran on there, moved, and was deleted
+for a replay that has not committed yet. Such a deletion is undone.
+
 **Rejected on paper.** Retiring every commit that a retired one has reached: the expiry of a trial run would retire the real group. Superseding runs that the site does not know: a site
 that returns after a week expires its groups at once. Seeding every retired partition of an `assign()` group: its idle offsets expire one by one.
 
-**Tests.** `GroupDeletionTest`; 11 of its 15 cases failed before. **Cost.** Two stored flags. A move stores all blocks of its group.
+**Tests.** `GroupDeletionTest`; 14 of its 18 cases failed before. **Cost.** Two stored flags. A move stores all blocks of its group.

@@ -346,7 +346,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                     - Objects.requireNonNullElse(importProgress.getTranslatedNanos(site), startNanos));
             boolean silent = silenceMs > SILENCE_TIMEOUT_MS
                     && !site.equals(state.getScope().site());
-            state.presumedSeeds.setSilence(site, silent ? silenceMs : null);
+            state.setSilence(site, silent ? silenceMs : null);
         }
     }
 

@@ -9,6 +9,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deletion where the group last ran is final, and one at a former site changes nothing. */
@@ -56,7 +57,7 @@ class GroupDeletionTest extends CommitScenario {
 
         mesh.restoreAll();
         mesh.advanceSeconds(15);
-        assertPositions(900, -1, 900);
+        assertPositions(500, -1, 900);
     }
 
     @ParameterizedTest
@@ -76,6 +77,34 @@ class GroupDeletionTest extends CommitScenario {
         mesh.restoreAll();
         mesh.advanceSeconds(15);
         assertPositions(-1, 0, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, 200", "110, 600"})
+    void deletedTrialRunAtACutOffSiteMovesNoGroupThatRanMeanwhile(long trialPosition, long position) {
+        mesh.isolateSite(harbor);
+        runConsumer(harbor, ORIGIN, trialPosition);
+        deleteGroup(harbor);
+        runConsumer(north, ORIGIN, position);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        assertPositions(position, position, position);
+    }
+
+    @Test
+    void deletedTrialRunAtACutOffSiteAdvancesNoOtherSite() {
+        mesh.isolateSite(harbor);
+        runConsumer(harbor, ORIGIN, 900);
+        deleteGroup(harbor);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+        assertPositions(100, 100, -1);
+
+        runConsumer(north, ORIGIN, 200);
+        assertPositions(200, 200, 200);
     }
 
     @Test

@@ -283,10 +283,13 @@ public final class TranslationPlanner {
                 && !merge.isIndependent()
                 && Objects.requireNonNullElse(position.getLineage(), Lineage.ROOT)
                         .includes(write.lineage());
+        // The deleted run may have been a trial beside the real group.
+        boolean followsDeletion = retired && advance > 0 && position.lacksRewind(write.lineage());
         if (isOwnCommit(position, source)) {
             state.setLineage(position, write.lineage());
             summary.setState(position, TranslationState.LOCAL, source, merge);
-        } else if (position.isImported() && (followsLogStart || (position.isRewindCheckpointLost() && advance > 0))) {
+        } else if (followsDeletion
+                || (position.isImported() && (followsLogStart || (position.isRewindCheckpointLost() && advance > 0)))) {
             summary.setState(position, TranslationState.NONE, "", merge);
         } else if (position.isImported() && (unchanged || outdated)) {
             confirmWrite(write);

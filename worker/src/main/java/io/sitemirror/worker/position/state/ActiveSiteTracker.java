@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Infers whether each group last ran at this site, from the order in which commits become known here. */
 final class ActiveSiteTracker {
+    /** A commit within this time after a site's last import may precede the loss of contact. */
+    private static final long MAX_IMPORT_DELAY_MS = 3_000;
+
     private final ShardState state;
 
     ActiveSiteTracker(ShardState state) {
@@ -14,6 +17,9 @@ final class ActiveSiteTracker {
 
     /** Records an application's commit. The last ones of a rolling move do not take the group back. */
     void recordLocalCommit(PositionState position) {
+        if (!state.isReplaying()) {
+            position.group.setLastCommitTimeMs(state.getCurrentTimeMillis());
+        }
         if (!position.group.isLastActiveSite() && !isContinuedElsewhere(position)) {
             setLastActiveSite(position.group, true);
             position.group.positions.values().stream()
@@ -27,6 +33,12 @@ final class ActiveSiteTracker {
         CheckpointVersion version = checkpoint.version();
         if (version.passive()
                 || (version.kind() == CheckpointVersion.Kind.SEED && !position.lacksRewind(version.lineage()))) {
+            return;
+        }
+        if (version.kind() == CheckpointVersion.Kind.RETIRED
+                && position.group.getLastCommitTimeMs() - MAX_IMPORT_DELAY_MS
+                        > state.getSilenceStartMs(version.site())) {
+            // That site has removed the group without knowing that it went on here.
             return;
         }
         boolean newRun = previous == null || previous.version().getRun() != version.getRun();

@@ -34,9 +34,8 @@ public final class ActivityDetector {
     /** Returns whether the group uses the committed offset at this site, even if the partition is idle. */
     public boolean isOffsetInUse(PositionState position) {
         return isActive(position)
-                || (position.isImported()
-                        && !position.isSeedPresumed()
-                        && position.group.isLastActiveSite()
+                || (position.group.isLastActiveSite()
+                        && (position.isImported() ? !position.isSeedPresumed() : isRetiredElsewhere(position))
                         && position.group.hasOwnCommit());
     }
 
@@ -50,6 +49,10 @@ public final class ActivityDetector {
 
     public boolean hasMembers(PositionState position) {
         return !isPresumedDead(position.group) && position.isSubscribed();
+    }
+
+    private static boolean isRetiredElsewhere(PositionState position) {
+        return position.lacksRewind(CheckpointVersion.joinLineages(position.getVersions()));
     }
 
     private boolean isPresumedDead(GroupState group) {

@@ -49,6 +49,7 @@ public final class GroupState {
     private @Nullable MemberSession session;
     private boolean lastActiveSite;
     private boolean movedAway;
+    private long lastCommitTimeMs;
     private List<String> patterns = List.of();
     private @Nullable OverriddenRewind overriddenRewind;
     private @Nullable String exceededSizeLimit;
@@ -195,6 +196,15 @@ public final class GroupState {
     /** Returns whether a run at another site has begun after the members that were loaded had joined. */
     boolean hasMovedAway() {
         return movedAway;
+    }
+
+    /** Returns when this owner last read a new commit of the application, or 0. */
+    long getLastCommitTimeMs() {
+        return lastCommitTimeMs;
+    }
+
+    void setLastCommitTimeMs(long timeMs) {
+        lastCommitTimeMs = timeMs;
     }
 
     void markMovedAway() {

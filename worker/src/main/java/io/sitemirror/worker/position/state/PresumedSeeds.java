@@ -2,12 +2,9 @@ package io.sitemirror.worker.position.state;
 
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The seeds in topics that appeared while a group's site was silent. Its client-side pattern may match any of them. They
@@ -17,7 +14,6 @@ public final class PresumedSeeds {
     /** They are committed during an outage, and must not delay the positions. */
     private static final int MAX_SEED_COUNT = 2_000;
 
-    private final Map<String, Long> silenceStartsMs = new HashMap<>();
     private final Set<PositionState> positions = new HashSet<>();
     private final ShardState state;
 
@@ -25,22 +21,9 @@ public final class PresumedSeeds {
         this.state = state;
     }
 
-    /** Records for how long {@code site} has been silent, or null if it is not. */
-    public void setSilence(String site, @Nullable Long silenceMs) {
-        if (silenceMs == null) {
-            silenceStartsMs.remove(site);
-        } else if (!silenceStartsMs.containsKey(site)) {
-            long startMs = state.getCurrentTimeMillis() - silenceMs;
-            silenceStartsMs.put(site, startMs);
-            if (!state.findTopicsCreatedSince(startMs).isEmpty()) {
-                state.groupsToSeed.addAll(state.groups.values());
-            }
-        }
-    }
-
     /** Returns the topics that {@code group} may read, but has had no chance to subscribe to. */
     public List<String> findTopics(GroupState group) {
-        if (silenceStartsMs.isEmpty() || group.isLastActiveSite()) {
+        if (!state.hasSilentSite() || group.isLastActiveSite()) {
             return List.of();
         }
         long startMs = Long.MAX_VALUE;
@@ -49,7 +32,7 @@ public final class PresumedSeeds {
                 if (winner.kind() == CheckpointVersion.Kind.COMMIT
                         && !winner.passive()
                         && List.of().equals(winner.details().patterns())) {
-                    startMs = Math.min(startMs, silenceStartsMs.getOrDefault(winner.site(), Long.MAX_VALUE));
+                    startMs = Math.min(startMs, state.getSilenceStartMs(winner.site()));
                 }
             }
         }
@@ -77,7 +60,7 @@ public final class PresumedSeeds {
 
     /** Lets the local seed of {@code position} expire if every site is reachable. */
     void retireSeed(PositionState position) {
-        if (position.isSeedPresumed() && silenceStartsMs.isEmpty() && position.getUnconvertedCommit() == null) {
+        if (position.isSeedPresumed() && !state.hasSilentSite() && position.getUnconvertedCommit() == null) {
             positions.remove(position);
             state.retireLocalCheckpoint(position);
         }

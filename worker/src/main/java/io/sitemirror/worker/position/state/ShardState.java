@@ -61,6 +61,7 @@ public final class ShardState {
     /** When this shard learned of each topic that was created while it ran. */
     private final Map<String, Long> creationTimesMs = new HashMap<>();
 
+    private final Map<String, Long> silenceStartsMs = new HashMap<>();
     private int positionCount;
     private boolean replayFinished;
     private MirrorScope scope;
@@ -667,6 +668,28 @@ public final class ShardState {
                         version, Long.MAX_VALUE, OriginPosition.UNKNOWN_EPOCH, "", clock.getCurrentTimeMillis()),
                 true);
         markChanged(position);
+    }
+
+    /** Records for how long no checkpoints of {@code site} have been imported, or null if they arrive. */
+    public void setSilence(String site, @Nullable Long silenceMs) {
+        if (silenceMs == null) {
+            silenceStartsMs.remove(site);
+        } else if (!silenceStartsMs.containsKey(site)) {
+            long startMs = clock.getCurrentTimeMillis() - silenceMs;
+            silenceStartsMs.put(site, startMs);
+            if (!findTopicsCreatedSince(startMs).isEmpty()) {
+                groupsToSeed.addAll(groups.values());
+            }
+        }
+    }
+
+    /** Returns the time of the last import from {@code site} if it is silent, otherwise the maximum. */
+    long getSilenceStartMs(String site) {
+        return silenceStartsMs.getOrDefault(site, Long.MAX_VALUE);
+    }
+
+    boolean hasSilentSite() {
+        return scope.configuredSites().stream().anyMatch(silenceStartsMs::containsKey);
     }
 
     List<String> findTopicsCreatedSince(long timeMs) {
