@@ -3,18 +3,22 @@ package io.sitemirror.worker.position;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
+import io.sitemirror.worker.progress.SimulatedProgress;
 import io.sitemirror.worker.sink.SimulatedSink;
+import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,8 @@ final class CopyingSite extends AbstractSite {
     private final Map<String, OriginTopic> originTopics = new TreeMap<>();
     private final Map<String, RemoteTopic> copies = new TreeMap<>();
     private final Map<OriginPartition, NumberedLog> logs = new LinkedHashMap<>();
+    private final SimulatedProgress progress = new SimulatedProgress();
+    private final Map<Worker, Supplier<List<CheckpointStatus>>> reportedStatus = new HashMap<>();
     private final CopyingMesh mesh;
 
     CopyingSite(CopyingMesh mesh, String name) {
@@ -60,7 +66,18 @@ final class CopyingSite extends AbstractSite {
         syncs.epochMonitor.start(catalog);
         // A real client refreshes its metadata when a broker rejects the leader epoch of a periodic lookup.
         worker.process.scheduleRepeatedly(Duration.ofSeconds(5), syncs::requestUpdate);
+        reportedStatus.put(
+                worker,
+                progress.startTracker(name, worker.membership, worker.process, () -> worker.mirror.getStatus()));
         return syncs.translator;
+    }
+
+    /** Returns what the live workers report about each source. */
+    List<CheckpointStatus> getReportedStatus() {
+        return workers.stream()
+                .filter(Worker::isAlive)
+                .flatMap(worker -> reportedStatus.get(worker).get().stream())
+                .toList();
     }
 
     boolean hasLiveWorker() {

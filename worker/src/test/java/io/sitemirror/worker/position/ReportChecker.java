@@ -23,10 +23,9 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
         long nowNanos = mesh.simulation.getNanoTime();
         for (CopyingSite target : mesh.sites) {
             if (isAgeApplicable(target)) {
-                Map<String, Long> agesMs = target.workers.stream()
-                        .filter(AbstractSite.Worker::isAlive)
-                        .flatMap(worker -> worker.mirror.getStatus().stream())
-                        .collect(Collectors.toMap(CheckpointStatus::source, ReportChecker::getAgeMs, Math::max));
+                Map<String, Long> agesMs = target.getReportedStatus().stream()
+                        .collect(Collectors.toMap(
+                                CheckpointStatus::source, status -> status.ageMs() + STATUS_INTERVAL_MS, Math::max));
                 mesh.simulation.schedule(START_DELAY, () -> {
                     if (isAgeApplicable(target)) {
                         agesMs.forEach((source, ageMs) ->
@@ -81,11 +80,6 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
                     () -> "failover of " + group.name + " (" + group.client.protocol() + ") to " + target
                             + " exits with 1");
         }
-    }
-
-    /** Until its first import, a worker continues a stored age, which is outside this simulation. */
-    private static long getAgeMs(CheckpointStatus status) {
-        return status.initialImportComplete() ? status.ageMs() + STATUS_INTERVAL_MS : Long.MAX_VALUE;
     }
 
     private boolean isAgeApplicable(CopyingSite target) {
