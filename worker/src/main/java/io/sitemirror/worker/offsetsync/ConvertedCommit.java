@@ -43,6 +43,15 @@ public record ConvertedCommit(
                 .orElse(null);
     }
 
+    /** Returns whether {@code gap} is a retention loss, all of whose records the consumer has read. */
+    public boolean hasReadLoss(OriginGap gap) {
+        if (!gap.isRetentionLoss()) {
+            return false;
+        }
+        OriginGap unread = findUnreadRange(gap.end());
+        return unread == null || unread.end().offset() <= gap.start().offset();
+    }
+
     /** Returns this commit with {@code gap} before its other gaps. */
     public ConvertedCommit prependGap(OriginGap gap) {
         return withGaps(Stream.concat(Stream.of(gap), streamGaps()));

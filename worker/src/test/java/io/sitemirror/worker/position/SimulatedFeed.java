@@ -78,6 +78,12 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
                 return;
             }
             SimulatedLog log = origin.findLog(partition).log;
+            if (position.offset() < log.getStartOffset()) {
+                long firstLostOffset = position.offset();
+                position = new OriginPosition(position.topicId(), OriginPosition.UNKNOWN_EPOCH, log.getStartOffset());
+                listener.onRecordsLost(firstLostOffset, position);
+                return;
+            }
             List<OriginRecord> records = new ArrayList<>();
             List<LogBatch> batches = log.getBatches(position.offset(), MAX_BLOCK_BATCH_COUNT);
             int size = 0;

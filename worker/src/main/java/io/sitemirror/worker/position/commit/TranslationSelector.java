@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.commit;
 
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
@@ -102,10 +103,34 @@ final class TranslationSelector {
 
     @Nullable
     LocalPosition findLocalPosition(PositionState position, Checkpoint checkpoint) {
-        return offsets.toLocal(
-                position.partition,
-                checkpoint.position(),
-                checkpoint.version().details().gaps());
+        return offsets.toLocal(position.partition, checkpoint.position(), findUnreadGaps(position, checkpoint));
+    }
+
+    /** A copy's loss is in all of its later commits, even if the group has read those records at another site. */
+    private @Nullable List<OriginGap> findUnreadGaps(PositionState position, Checkpoint checkpoint) {
+        List<OriginGap> gaps = checkpoint.version().details().gaps();
+        if (gaps == null || gaps.isEmpty() || position.mergeVersions().isIndependent()) {
+            return gaps;
+        }
+        List<ConvertedCommit> others = position.getCheckpoints().stream()
+                .filter(other -> !other.getSite().equals(checkpoint.getSite())
+                        && other.version().kind() == CheckpointVersion.Kind.COMMIT
+                        && other.version()
+                                .lineage()
+                                .rewinds()
+                                .equals(checkpoint.version().lineage().rewinds()))
+                .filter(other -> isInLocalHistory(position, other))
+                .map(Checkpoint::toConvertedCommit)
+                .toList();
+        return gaps.stream()
+                .filter(gap -> others.stream().noneMatch(other -> other.hasReadLoss(gap)))
+                .toList();
+    }
+
+    /** A position in a lost tail has not read the records that replaced it, whatever its offset. */
+    private boolean isInLocalHistory(PositionState position, Checkpoint checkpoint) {
+        LocalPosition local = offsets.toLocal(position.partition, checkpoint.position());
+        return local != null && local.kind() != LocalPosition.Kind.DIVERGED;
     }
 
     private static boolean takesFurthest(MergeResult merge) {
