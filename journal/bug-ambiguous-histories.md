@@ -10,6 +10,6 @@ Each row has a twin that leaves the same records in `__consumer_offsets` and nee
 | An `assign()` job without leader epochs makes one of its first four commits at a site, which is then cut off | All sites return to that commit | An operator resets the group there and corrects the reset | The twin would skip its replay |
 | Independent jobs share a group ID and take turns | One skips what the other read | A group that moves back and forth | The twin is the product's purpose |
 | A paused `assign()` consumer commits over a translated rewind | The rewind is lost | A new consumer starts on the rewind and catches up before its first commit | The twin is the usual replay of a short topic, and would replay after every stop |
-| A paused `assign()` consumer without leader epochs commits below a translation | All sites return to that commit | An operator's reset | The twin would skip its replay. [With leader epochs](bug-false-rewinds.md) this is fixed. |
+| A paused `assign()` consumer commits below a translation | All sites return to that commit | A replay from the offset at which the group left that site | The twin would skip its replay. [A fix](bug-false-rewinds.md) was built and undone. |
 | A group's first commits are made at two sites before either is translated | A conflict, and repeats until it is resolved | Two independent applications | The twin would skip records |
 | A site fails before a new group's first checkpoint has left it | No position, so `latest` skips | A group that never existed | No other site has any record of the group |

@@ -5,10 +5,9 @@
 ## The late commit of a suspended `assign()` consumer
 
 It is below the translation that replaced its last commit. So is the first commit of a consumer that seeks back, and brokers record nothing else about either.
-It is now no rewind if it has a leader epoch and is within two of the consumer's largest advances after its last commit. A seek clears the epoch until the next record, and a reset has none.
-Test: `lateCommitOfASuspendedAssignConsumerIsNoRewind`.
-
-**Cost.** One stored counter. A new `assign()` consumer whose first commit after a seek falls into that range rewinds no other site.
+**The attempted fix was undone.** It took the commit for no rewind if it had a leader epoch and was within two of the consumer's largest advances after its last commit.
+An independent review showed that a replay after a failback starts in exactly that range, and that the Admin client restores saved offsets with their leader epochs. The group then skipped 900 records at its own site.
+A skip is worse than repeats, so this [stays open](bug-ambiguous-histories.md). `backwardCommitOfAnAssignConsumerIsARewind` keeps the replay.
 
 ## Compacted commits that no worker had read
 

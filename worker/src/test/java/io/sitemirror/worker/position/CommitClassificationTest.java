@@ -75,21 +75,11 @@ class CommitClassificationTest extends CommitScenario {
         assertPositions(500, 500, 500);
     }
 
+    /** After a failback, a replay of what the other site processed starts at this site's last commit, 120. */
     @ParameterizedTest
-    @ValueSource(longs = {120, 128})
-    void lateCommitOfASuspendedAssignConsumerIsNoRewind(long position) {
-        moveToEastWhileSuspended();
-
-        commitAndWait(north, position);
-        mesh.advanceSeconds(10);
-
-        assertPositions(900, 900, 900);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {119, 500})
-    void otherBackwardCommitOfAnAssignConsumerIsARewind(long position) {
-        moveToEastWhileSuspended();
+    @ValueSource(longs = {119, 120, 128, 500})
+    void backwardCommitOfAnAssignConsumerIsARewind(long position) {
+        moveToEast();
 
         commitAndWait(north, position);
         mesh.advanceSeconds(10);
@@ -144,7 +134,7 @@ class CommitClassificationTest extends CommitScenario {
         mesh.advanceSeconds(15);
     }
 
-    private void moveToEastWhileSuspended() {
+    private void moveToEast() {
         commitAndWait(north, 110);
         commitAndWait(north, 120);
         commitAndWait(east, 900);

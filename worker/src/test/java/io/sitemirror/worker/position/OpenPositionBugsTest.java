@@ -59,11 +59,11 @@ class OpenPositionBugsTest extends CommitScenario {
     }
 
     @Test
-    void lateCommitWithoutALeaderEpochIsNoRewind() {
+    void lateCommitOfASuspendedAssignConsumerIsNoRewind() {
         commitAndWait(east, 900);
         mesh.advanceSeconds(10);
 
-        commitWithoutLeaderEpoch(north, 110);
+        commitAndWait(north, 110);
         mesh.advanceSeconds(10);
 
         expectPosition(AMBIGUOUS, east, 900, 110);

@@ -69,7 +69,6 @@ public final class CommitApplier {
         if (explicitReset) {
             history.clearDisregardedTranslations();
         }
-        boolean resumed = !reset && resumesRun(position, commit);
         boolean disregarded = recordHistory(position, commit, timestampMs, timeMs);
         if (commit.offset() == position.getCommittedOffset() && !isRepetitionExported(position, commit)) {
             if (historyChanged || isActivityStored(position)) {
@@ -85,10 +84,7 @@ public final class CommitApplier {
         }
         boolean foreign = isForeignTranslation(position, commit);
         // An absent offset that has a lineage was compacted, possibly together with an unread rewind.
-        boolean rewind = (absent || reset || commit.offset() < position.getCommittedOffset()) && !foreign && !resumed;
-        if (position.hasOwnCommit() && !rewind) {
-            history.recordAdvance(commit.offset() - position.getCommittedOffset());
-        }
+        boolean rewind = (absent || reset || commit.offset() < position.getCommittedOffset()) && !foreign;
         // After a rollback, MirrorMaker 2 commits only higher offsets, only for empty groups, and while no worker runs.
         boolean possiblyForeign = resemblesReset
                 && state.isReplaying()
@@ -370,14 +366,6 @@ public final class CommitApplier {
                 || (commit.leaderEpoch() < 0
                         && !position.hasCheckpoints()
                         && scope.isInAdoptedPrefix(position.partition, commit.offset()));
-    }
-
-    /** Returns whether {@code commit} is that of an {@code assign()} consumer that paused, and never read the translation. */
-    private static boolean resumesRun(PositionState position, GroupRecord.OffsetCommit commit) {
-        return position.isImported()
-                && !position.isSubscribed()
-                && commit.offset() < position.getCommittedOffset()
-                && position.getHistory().isContinuedBy(commit);
     }
 
     /** Returns whether no other site can have passed {@code own} before the commits that compaction has removed. */

@@ -30,9 +30,6 @@ public final class CommitHistory {
     /** How many more changes of the offset may be an operator's corrections of the one that replaced a translation. */
     private int remainingCorrectionCount;
 
-    /** The largest advance between two consecutive commits. */
-    private int maxAdvance;
-
     /** The time between the last two commits if it is a slow interval, otherwise 0. */
     private int slowIntervalMs;
 
@@ -80,21 +77,6 @@ public final class CommitHistory {
     boolean isChangedBy(GroupRecord.OffsetCommit commit) {
         return commit.offset() != offset
                 || (commit.leaderEpoch() >= 0 && remainingResetCount != MAX_CONSECUTIVE_RESET_COUNT);
-    }
-
-    /**
-     * Returns whether {@code commit} can be the next one of the consumer that made the last. A seek clears the leader
-     * epoch until the next record, and an operator's reset has none.
-     */
-    boolean isContinuedBy(GroupRecord.OffsetCommit commit) {
-        return timeMs != 0
-                && commit.leaderEpoch() >= 0
-                && commit.offset() >= offset
-                && commit.offset() - offset <= 2L * maxAdvance;
-    }
-
-    void recordAdvance(long advance) {
-        maxAdvance = (int) Math.max(maxAdvance, Math.min(advance, Integer.MAX_VALUE));
     }
 
     /** Records a commit. The interval of a group that {@code hasMembers} is not needed, and is not measured. */
@@ -149,7 +131,6 @@ public final class CommitHistory {
                 .setCommitTimestampDeltaMs(timestampMs - timeMs)
                 .setSlowIntervalMs(slowIntervalMs)
                 .setPeriodic(periodic)
-                .setMaxAdvance(maxAdvance)
                 .setRemainingCorrectionCount(remainingCorrectionCount)
                 .setRemainingResetCount(remainingResetCount)
                 .setOverrideCount(disregardedCount)
@@ -161,7 +142,6 @@ public final class CommitHistory {
         timestampMs = timeMs + stored.getCommitTimestampDeltaMs();
         slowIntervalMs = stored.getSlowIntervalMs();
         periodic = stored.getPeriodic();
-        maxAdvance = stored.getMaxAdvance();
         remainingCorrectionCount = stored.getRemainingCorrectionCount();
         remainingResetCount = stored.getRemainingResetCount();
         disregardedCount = stored.getOverrideCount();
