@@ -7,12 +7,16 @@ import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** The worker's HTTP server. */
 public final class HttpEndpoints implements AutoCloseable {
     private static final int THREAD_COUNT = HttpRoutes.MAX_GROUP_QUERY_COUNT + 4;
+
+    /** All applications of a dark site may run their start gates at once. */
+    private static final int CONNECTION_BACKLOG = 4_096;
 
     /** Looks up the positions of one group. */
     @FunctionalInterface
@@ -26,12 +30,18 @@ public final class HttpEndpoints implements AutoCloseable {
         FailoverReport checkGroups(NamePattern groups) throws IOException, InterruptedException;
     }
 
-    private final ExecutorService executor =
-            Executors.newFixedThreadPool(THREAD_COUNT, task -> new Thread(task, "http"));
+    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
+            THREAD_COUNT,
+            THREAD_COUNT,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            task -> new Thread(task, "http"));
     private final HttpServer server;
 
     private HttpEndpoints(HttpServer server) {
         this.server = server;
+        executor.allowCoreThreadTimeOut(true);
     }
 
     /** Binds {@code address}. Requests wait until {@link #serve} is called. */
@@ -39,7 +49,8 @@ public final class HttpEndpoints implements AutoCloseable {
         // Without this limit in seconds, a client that never finishes its request occupies a thread indefinitely.
         System.setProperty("sun.net.httpserver.maxReqTime", "5");
         try {
-            return new HttpEndpoints(HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0));
+            return new HttpEndpoints(
+                    HttpServer.create(new InetSocketAddress(address.host(), address.port()), CONNECTION_BACKLOG));
         } catch (IOException e) {
             throw new IOException(
                     "Cannot serve HTTP on " + address + " (" + e.getMessage() + "); choose another address with --http",
@@ -54,7 +65,7 @@ public final class HttpEndpoints implements AutoCloseable {
                 new HttpRoutes(
                         status,
                         groupLookup,
-                        groupReadiness,
+                        new GroupQueryBatcher(groupReadiness),
                         server.getAddress().getAddress().isLoopbackAddress()));
         server.start();
     }

@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
 /** Answers HTTP requests. It accepts only GET and HEAD, and no path changes anything. */
 final class HttpRoutes implements HttpHandler {
     /** A group query can wait for an unreachable site, and must leave threads for the other paths. */
-    static final int MAX_GROUP_QUERY_COUNT = 16;
+    static final int MAX_GROUP_QUERY_COUNT = 256;
 
     private static final Pattern LOOPBACK_HOST = Pattern.compile("(?i)(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 

@@ -30,6 +30,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +66,7 @@ class HttpEndpointsIT {
 
     private final ProblemRegistry problems = new ProblemRegistry();
     private final Membership membership = new StaticMembership("harbor", SELF);
+    private volatile HttpEndpoints.GroupReadiness groupReadiness = groups -> createReport("billing", groups.toString());
     private HttpEndpoints endpoints;
 
     @BeforeEach
@@ -76,7 +82,7 @@ class HttpEndpointsIT {
         endpoints.serve(
                 status,
                 groupId -> new Table(List.of("Group"), List.of(List.of(groupId))),
-                groups -> createReport(groups.toString()));
+                groups -> groupReadiness.checkGroups(groups));
         problems.countLostOffsets("offsets_deleted", 1);
         problems.report("partition_blocked", "<img src=x>-0", "Too large.", "Raise the limit.");
     }
@@ -133,6 +139,37 @@ class HttpEndpointsIT {
         assertThat(sendRequest(request + "&accept=conflict," + state, "localhost"))
                 .startsWith("HTTP/1.1 200");
         assertThat(sendRequest(request + "&accept=copy_behind", "localhost")).startsWith("HTTP/1.1 400");
+    }
+
+    /** Each query takes 200 ms, and the odd groups are pending. */
+    @Test
+    void concurrentStartGatesGetTheAnswersOfTheirOwnGroups() throws Exception {
+        groupReadiness = groups -> {
+            Thread.sleep(200);
+            return new FailoverReport(
+                    "harbor",
+                    List.of("east"),
+                    IntStream.range(0, 100)
+                            .filter(index -> groups.matches("app." + index))
+                            .mapToObj(index -> createReport("app." + index, index % 2 == 0 ? "EXACT" : "PENDING")
+                                    .groups()
+                                    .get(0))
+                            .toList());
+        };
+        List<Callable<String>> requests = IntStream.range(0, 100)
+                .<Callable<String>>mapToObj(index -> () -> sendRequest("GET /ready?group=app." + index, "localhost"))
+                .toList();
+        ExecutorService clients = Executors.newCachedThreadPool();
+
+        List<Future<String>> responses = clients.invokeAll(requests);
+
+        clients.shutdown();
+        for (int index = 0; index < responses.size(); index++) {
+            assertThat(responses.get(index).get())
+                    .startsWith(index % 2 == 0 ? "HTTP/1.1 200" : "HTTP/1.1 503")
+                    .containsOnlyOnce("Group app.")
+                    .contains("Group app." + index + " ");
+        }
     }
 
     @Test
@@ -208,19 +245,19 @@ class HttpEndpointsIT {
                         "<td>&lt;b&gt;billing&amp;x</td>");
     }
 
-    /** Returns the report of a group from the dark site whose position has the state {@code pattern}, unless that is "absent". */
-    private static FailoverReport createReport(String pattern) {
+    /** Returns the report of a group from the dark site whose position has {@code state}, unless that is "absent". */
+    private static FailoverReport createReport(String group, String state) {
         PositionsResponse.Builder response = PositionsResponse.newBuilder()
                 .addAllSites(List.of("east", "harbor"))
                 .addCompleteSites("harbor");
-        if (!pattern.equals("absent")) {
+        if (!state.equals("absent")) {
             response.addGroupsBuilder()
                     .setSite("harbor")
-                    .setGroup("billing")
-                    .putPositionCounts(pattern, 1)
+                    .setGroup(group)
+                    .putPositionCounts(state, 1)
                     .putAgeMs("east", 60_000);
         }
-        return new FailoverRun(pattern, "harbor", null).applyResponse(response.build(), 0, Long.MAX_VALUE);
+        return new FailoverRun(group, "harbor", null).applyResponse(response.build(), 0, Long.MAX_VALUE);
     }
 
     private void assignWorker() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * without reading a character, which {@link GroupSelector} does not see, and a match cannot be cancelled.
  */
 public final class GroupMatcher {
-    private static final Pattern LITERAL = Pattern.compile("[\\w-]+");
+    private static final Pattern GROUP_IDS = Pattern.compile("[\\w|-]+");
 
     private final Duration timeout;
     private @Nullable Future<?> lastMatch;
@@ -34,8 +34,8 @@ public final class GroupMatcher {
 
     /** Returns which of {@code names} match, or throws {@link PatternSyntaxException}. */
     public Predicate<String> selectGroups(String expression, Supplier<List<String>> names) {
-        if (LITERAL.matcher(expression).matches()) {
-            return expression::equals;
+        if (GROUP_IDS.matcher(expression).matches()) {
+            return Set.copyOf(List.of(expression.split("\\|", -1)))::contains;
         }
         if (lastMatch != null && !lastMatch.isDone()) {
             throw new PatternSyntaxException(
