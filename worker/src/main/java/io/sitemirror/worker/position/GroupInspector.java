@@ -7,7 +7,6 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.TranslationState;
-import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
@@ -30,22 +29,15 @@ final class GroupInspector {
     private final MirrorScope scope;
     private final OffsetTranslator offsets;
     private final long nowNanos;
-    private final StreamsDetector streamsDetector;
     private final LogInspector logs;
     private final TopicCatalog catalog;
 
-    GroupInspector(
-            PositionShard shard,
-            OffsetTranslator offsets,
-            TopicCatalog catalog,
-            StreamsDetector streamsDetector,
-            long nowNanos) {
+    GroupInspector(PositionShard shard, OffsetTranslator offsets, TopicCatalog catalog, long nowNanos) {
         this.shard = shard;
         this.catalog = catalog;
         this.offsets = offsets;
         this.nowNanos = nowNanos;
         scope = shard.state.getScope();
-        this.streamsDetector = streamsDetector;
         logs = new LogInspector(scope, offsets);
     }
 
@@ -221,13 +213,22 @@ final class GroupInspector {
                 .setShareGroup(group.isShareGroup())
                 .setWithoutPosition(
                         !unexported && group.positions.values().stream().noneMatch(GroupInspector::hasPosition))
-                .setStatefulStreams(streamsDetector.isStatefulApplication(
-                        group.name,
-                        group.positions.values().stream()
-                                .flatMap(position -> position.getCheckpoints().stream())
-                                .map(Checkpoint::metadata)))
+                .setStatefulStreams(isStatefulApplication(group))
                 .setPartlyMirrored(group.getExceededLimit() != null)
                 .setUnchangedMs(unexported ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - group.exportNanos));
+    }
+
+    private boolean isStatefulApplication(GroupState group) {
+        return group.positions.values().stream()
+                        .map(position -> position.findVersion(position.getSource()))
+                        .anyMatch(
+                                version -> version != null && version.details().statefulStreams())
+                || scope.streamsDetector()
+                        .isStatefulApplication(
+                                group.name,
+                                group.positions.values().stream()
+                                        .flatMap(position -> position.getCheckpoints().stream())
+                                        .map(Checkpoint::metadata));
     }
 
     /** The checkpoints of an expired or deleted offset remain for a while, but are not translated. */

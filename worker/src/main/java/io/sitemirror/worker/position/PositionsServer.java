@@ -9,7 +9,6 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.query.GroupMatcher;
 import io.sitemirror.worker.position.query.QueryCircuitBreaker;
-import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
@@ -107,15 +106,10 @@ final class PositionsServer implements Requests.Handler {
         PositionsResponse.Builder response = PositionsResponse.newBuilder();
         Set<String> groupsToResolve = Set.copyOf(request.getResolveGroupsList());
         Set<String> sites = config.get().sites().keySet();
-        StreamsDetector streamsDetector = new StreamsDetector(catalog.get());
         for (PositionShard shard : mirror.getRunningShards()) {
             response.addShards(shard.id.index());
             GroupInspector inspector = new GroupInspector(
-                    shard,
-                    context.offsets(),
-                    catalog.get(),
-                    streamsDetector,
-                    context.scheduler().getNanoTime());
+                    shard, context.offsets(), catalog.get(), context.scheduler().getNanoTime());
             for (GroupState group : shard.state.groups.values()) {
                 if (!group.included
                         || !selector.test(group.name)

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -133,6 +135,25 @@ class FailoverEvidenceTest extends PositionScenario {
         }
 
         assertThat(runFailover(east, null).state()).isEqualTo(State.NO_POSITION);
+    }
+
+    @Test
+    void streamsApplicationWithAnExcludedChangelogIsStatefulWhileItsSiteIsDark() {
+        TopicCatalog catalog = north.catalog.get();
+        north.catalog.set(new TopicCatalog(
+                true,
+                catalog.exportedTopics(),
+                catalog.remoteTopics(),
+                Map.of(READER + "-counts-changelog", "excluded")));
+        mesh.advanceSeconds(1);
+        north.joinGroup(READER, List.of(ORIGIN));
+        north.coordinator.commitOffset(
+                READER, north.getPartition(ORIGIN), new OffsetAndMetadata(120, Optional.of(0), "AgAAAYvP5WgA"));
+        mesh.advanceSeconds(5);
+        mesh.isolateSite(north);
+        mesh.advanceSeconds(20);
+
+        assertThat(runFailover(east, null).state()).isEqualTo(State.STATEFUL_STREAMS);
     }
 
     @Test

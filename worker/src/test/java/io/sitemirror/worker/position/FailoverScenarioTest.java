@@ -6,7 +6,6 @@ import io.sitemirror.worker.position.query.FailoverAssessment;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.FailoverRun;
-import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -356,12 +355,8 @@ class FailoverScenarioTest {
         mesh.sites.stream().filter(site -> mesh.isConnected(site, east)).forEach(site -> {
             response.addCompleteSites(site.name);
             site.workers.forEach(worker -> worker.mirror.getRunningShards().forEach(shard -> {
-                GroupInspector inspector = new GroupInspector(
-                        shard,
-                        worker.translator,
-                        site.catalog.get(),
-                        new StreamsDetector(site.catalog.get()),
-                        worker.process.getNanoTime());
+                GroupInspector inspector =
+                        new GroupInspector(shard, worker.translator, site.catalog.get(), worker.process.getNanoTime());
                 shard.state
                         .groups
                         .values()

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param staleEpoch see {@link ConvertedCommit}; only the committing site uses it
  * @param foreign whether another replicator has probably made the commit, so that any site's own commit is better
  * @param compactedRun if this counts as a rewind only because unread commits were compacted, their run; otherwise 0
+ * @param statefulStreams whether the committing site has state topics of the group, which other sites may not see
  */
 public record CommitDetails(
         @Nullable List<String> patterns,
@@ -24,20 +25,28 @@ public record CommitDetails(
         @Nullable List<OriginGap> gaps,
         int staleEpoch,
         boolean foreign,
-        long compactedRun) {
+        long compactedRun,
+        boolean statefulStreams) {
     public static final CommitDetails UNKNOWN = new CommitDetails(null, true, null);
 
     public CommitDetails(@Nullable List<String> patterns, boolean exact, @Nullable List<OriginGap> gaps) {
-        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, 0);
+        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, 0, false);
     }
 
     public CommitDetails withConversion(ConvertedCommit converted) {
         return new CommitDetails(
-                patterns, converted.exact(), converted.gaps(), converted.staleEpoch(), foreign, compactedRun);
+                patterns,
+                converted.exact(),
+                converted.gaps(),
+                converted.staleEpoch(),
+                foreign,
+                compactedRun,
+                statefulStreams);
     }
 
-    public CommitDetails withCommitFacts(@Nullable List<String> newPatterns, boolean isForeign, long newCompactedRun) {
-        return new CommitDetails(newPatterns, exact, gaps, staleEpoch, isForeign, newCompactedRun);
+    public CommitDetails withCommitFacts(
+            @Nullable List<String> newPatterns, boolean isForeign, long newCompactedRun, boolean isStateful) {
+        return new CommitDetails(newPatterns, exact, gaps, staleEpoch, isForeign, newCompactedRun, isStateful);
     }
 
     static CommitDetails fromProto(CheckpointGeneration message) {
@@ -51,10 +60,12 @@ public record CommitDetails(
                         : null,
                 message.hasStaleEpoch() ? message.getStaleEpoch() : OriginPosition.UNKNOWN_EPOCH,
                 message.getForeign(),
-                message.getCompactedRun());
+                message.getCompactedRun(),
+                message.getStatefulStreams());
     }
 
     void writeTo(CheckpointGeneration.Builder message) {
+        message.setStatefulStreams(statefulStreams);
         message.setInexact(!exact).setForeign(foreign).setCompactedRun(compactedRun);
         if (staleEpoch >= 0) {
             message.setStaleEpoch(staleEpoch);

@@ -9,23 +9,21 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Recognizes Kafka Streams applications that have internal topics, whether those are mirrored or not. */
-public final class StreamsDetector {
+public record StreamsDetector(NavigableSet<String> internalTopics) {
     /** Base64 of version byte 1 or 2, an 8-byte stream time, and optional further bytes. */
     private static final Pattern COMMIT_METADATA = Pattern.compile("A[Q-Za-v][A-Za-z0-9+/]{10,}={0,2}");
 
     private static final Pattern GENERATED_NAME = Pattern.compile("-(KSTREAM|KTABLE|COGROUPKSTREAM)-[A-Z-]+-\\d{10}-");
 
-    private final NavigableSet<String> internalTopics;
-
     public StreamsDetector(TopicCatalog catalog) {
-        internalTopics = Stream.of(
+        this(Stream.of(
                         catalog.exportedTopics().keySet().stream(),
                         catalog.excludedTopics().keySet().stream(),
                         catalog.remoteTopics().values().stream()
                                 .map(copy -> copy.origin().name()))
                 .flatMap(names -> names)
                 .filter(name -> name.endsWith("-changelog") || name.endsWith("-repartition"))
-                .collect(Collectors.toCollection(TreeSet::new));
+                .collect(Collectors.<String, TreeSet<String>>toCollection(TreeSet::new)));
     }
 
     public boolean isStatefulApplication(String group, Stream<String> commitMetadata) {

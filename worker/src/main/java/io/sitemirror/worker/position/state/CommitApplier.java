@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the commits of applications and operators to a {@link ShardState}, and assigns their versions. */
@@ -98,8 +99,12 @@ public final class CommitApplier {
                 : Objects.requireNonNullElse(own, version).details().patterns();
         long compactedRun =
                 absent && !reset && own != null && wasOnlyRun(position, own) ? own.getRun() : details.compactedRun();
-        version = state.internVersion(
-                version.withDetails(details.withCommitFacts(patterns, foreign && resemblesReset, compactedRun)));
+        boolean stateful = !commit.metadata().isEmpty()
+                && state.getScope()
+                        .streamsDetector()
+                        .isStatefulApplication(position.group.name, Stream.of(commit.metadata()));
+        version = state.internVersion(version.withDetails(
+                details.withCommitFacts(patterns, foreign && resemblesReset, compactedRun, stateful)));
         if (position.getUnclamped() != null) {
             position.setClampedEndOffset(position.getUnclamped().offset());
         }

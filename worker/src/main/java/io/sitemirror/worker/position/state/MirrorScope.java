@@ -4,6 +4,7 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.GroupOwner;
 import io.sitemirror.worker.config.GroupsConfig;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
@@ -31,7 +32,8 @@ public record MirrorScope(
         GroupsConfig groups,
         Map<String, Topic> topics,
         Set<String> unadoptedCopies,
-        Set<String> excludedTopics) {
+        Set<String> excludedTopics,
+        StreamsDetector streamsDetector) {
     /** A local topic. Positions in it are sent only to the sites in {@code targets}. */
     public record Topic(
             String originSite,
@@ -81,7 +83,8 @@ public record MirrorScope(
                 config.groups(),
                 topics,
                 unadoptedCopies,
-                catalog.excludedTopics().keySet());
+                catalog.excludedTopics().keySet(),
+                new StreamsDetector(catalog));
     }
 
     /** Returns the local names of the topics that were added, changed or removed since {@code previous}. */
