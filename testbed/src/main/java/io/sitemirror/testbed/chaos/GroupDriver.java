@@ -93,10 +93,15 @@ final class GroupDriver implements AutoCloseable {
         experiment.runFor(Duration.ofMillis(random.nextInt(minMs, maxMs)));
     }
 
-    /** Waits until P5 requires {@code site} to reflect everything that has happened so far. */
+    /** Waits until P5 requires {@code site} to reflect everything that has happened so far. A late position violates P5, and a frozen one ends the run. */
     void waitUntilDue(int site) throws InterruptedException {
         int eventMs = experiment.getTimeMs();
         waitUntil("the checkpoints are due", () -> group.getHistory().isDue(site, eventMs, experiment.getTimeMs()));
+        experiment.waitUntil(
+                "the due commits of " + name + " are translated at " + Testbed.SITES.get(site),
+                Experiment.STEP_TIMEOUT,
+                POSITION_POLL_INTERVAL,
+                group.createTranslatedCondition(site));
     }
 
     void waitUntilCopied() throws InterruptedException {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Phaser;
+import java.util.function.BooleanSupplier;
 
 /**
  * Injects the faults of one round at a time. The sites' worker faults start together, a few seconds after the previous ones have all
@@ -41,8 +42,8 @@ final class RoundRunner {
     }
 
     /**
-     * Runs {@code sequences} concurrently and waits until all copies are current, so that a later fault cannot hide a stalled
-     * partition by restarting its worker. Returns the milliseconds from the end of the last fault until then.
+     * Runs {@code sequences} concurrently and waits until its writes, copies and positions have all arrived, so that a later
+     * fault cannot hide a stall by restarting a worker. Returns the milliseconds from the end of the last fault until the copies are current.
      */
     int runRound(List<List<Fault>> sequences) throws InterruptedException {
         injectFaults(sequences);
@@ -64,9 +65,13 @@ final class RoundRunner {
     int waitForRecovery() throws InterruptedException {
         Testbed.SITES.forEach(site -> WorkerFaults.requireRunningWorkers(experiment.getTestbed(), site));
         int endMs = experiment.getTimeMs();
+        Map<String, BooleanSupplier> conditions = experiment.getChecker().createProgressConditions();
         int convergenceMs = experiment.waitUntilCopiesAreCurrent() - endMs;
         int connectedSinceMs = experiment.getChecker().getOutages().getLastEndMs();
         experiment.runFor(Duration.ofMillis((long) connectedSinceMs + MIN_OUTAGE_INTERVAL_MS - experiment.getTimeMs()));
+        for (Map.Entry<String, BooleanSupplier> condition : conditions.entrySet()) {
+            experiment.waitUntil(condition.getKey(), Experiment.STEP_TIMEOUT, condition.getValue());
+        }
         return convergenceMs;
     }
 

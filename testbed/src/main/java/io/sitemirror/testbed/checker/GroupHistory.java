@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -189,6 +190,20 @@ public final class GroupHistory {
         return IntStream.range(0, run.sites.size())
                 .filter(target -> target != site)
                 .allMatch(target -> Arrays.stream(positions).allMatch(position -> position.hasPosition(target)));
+    }
+
+    /** Returns a condition that holds once {@code target} shows the highest commits until now, or higher ones. */
+    synchronized BooleanSupplier createTranslatedCondition(int target) {
+        int[] expectedCounts = Arrays.stream(positions)
+                .mapToInt(PositionHistory::getHighestCount)
+                .toArray();
+        return () -> hasReached(target, expectedCounts);
+    }
+
+    private synchronized boolean hasReached(int target, int[] recordCounts) {
+        return target == site
+                || IntStream.range(0, positions.length)
+                        .allMatch(index -> positions[index].getObservedCount(target) >= recordCounts[index]);
     }
 
     /** Returns how many positions and records must still arrive before {@link #finish} can succeed. */

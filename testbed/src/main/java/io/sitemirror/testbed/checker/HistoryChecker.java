@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -207,6 +210,27 @@ public final class HistoryChecker {
     /** Returns whether every group has a position for each of its partitions at every other site. */
     public boolean hasAllPositions() {
         return groups.stream().allMatch(GroupHistory::hasAllPositions);
+    }
+
+    /**
+     * Returns, by their descriptions, the conditions that hold once the writes until now are acknowledged and the commits
+     * until now are translated at every site. They do not depend on time.
+     */
+    public Map<String, BooleanSupplier> createProgressConditions() {
+        Map<String, BooleanSupplier> conditions = new LinkedHashMap<>();
+        for (PartitionHistory partition : partitions) {
+            conditions.put(
+                    "the writes to " + partition.describe(partition.getOrigin()) + " are acknowledged",
+                    partition.createAcknowledgedCondition());
+        }
+        for (GroupHistory group : groups) {
+            for (int site = 0; site < run.sites.size(); site++) {
+                conditions.put(
+                        "the commits of group " + group.getGroupId() + " are translated at " + run.sites.get(site),
+                        group.createTranslatedCondition(site));
+            }
+        }
+        return conditions;
     }
 
     /** Returns how many records and positions have not arrived everywhere. */

@@ -31,6 +31,9 @@ public final class MoveHistory {
     private static final class SiteState {
         final IntArrayList arrivalTimesMs = new IntArrayList();
         int dueCount;
+        /** The site's own last commit, or a later fetched position. No delay explains a start below it. */
+        int heldCount;
+
         boolean received;
     }
 
@@ -87,6 +90,7 @@ public final class MoveHistory {
         SiteState state = getProgress(partition).sites.get(site);
         state.arrivalTimesMs.clear();
         state.dueCount = 0;
+        state.heldCount = 0;
     }
 
     public synchronized void recordStart(int site, int nowMs) {
@@ -112,6 +116,12 @@ public final class MoveHistory {
                 () -> describe(partition, site) + " received record " + sequence + " after only " + processedCount);
         if (!state.received) {
             addViolation(
+                    ViolationKind.POSITION_REGRESSED,
+                    (long) state.heldCount - sequence,
+                    nowMs,
+                    () -> describe(partition, site) + " started at record " + sequence + ", but had position "
+                            + state.heldCount);
+            addViolation(
                     ViolationKind.REPEATS_BEYOND_CHECKPOINT,
                     (long) state.dueCount - sequence,
                     nowMs,
@@ -127,6 +137,27 @@ public final class MoveHistory {
         Progress progress = getProgress(partition);
         progress.commits.add(new Commit(site, recordCount, nowMs));
         progress.sites.get(site).dueCount = recordCount;
+        progress.sites.get(site).heldCount = recordCount;
+    }
+
+    /** Returns the lowest record count from which a consumer may start at {@code site}. */
+    public synchronized int getDueCount(Partition partition, int site) {
+        return getProgress(partition).sites.get(site).dueCount;
+    }
+
+    /** Records the result of an {@code OffsetFetch} that was sent after {@link #getDueCount} returned {@code dueCount}. */
+    public synchronized void recordPosition(Partition partition, int site, int recordCount, int dueCount, int nowMs) {
+        Progress progress = getProgress(partition);
+        // A position above the processed records is one that a rewind will replace.
+        progress.sites.get(site).heldCount = Math.min(recordCount, progress.processedCount);
+        if (recordCount < dueCount) {
+            addViolation(
+                    ViolationKind.CHECKPOINT_TOO_OLD,
+                    1,
+                    nowMs,
+                    () -> describe(partition, site) + " has position " + recordCount + ", expected at least "
+                            + dueCount);
+        }
     }
 
     /** Records a reset of the stopped group. A consumer may start at another site once {@link #isDue} holds there. */
@@ -135,7 +166,10 @@ public final class MoveHistory {
         progress.countBeforeRewind = progress.processedCount;
         progress.processedCount = recordCount;
         progress.commits.clear();
-        progress.sites.forEach(state -> state.dueCount = Math.min(state.dueCount, recordCount));
+        for (SiteState state : progress.sites) {
+            state.dueCount = Math.min(state.dueCount, recordCount);
+            state.heldCount = Math.min(state.heldCount, recordCount);
+        }
         recordCommit(partition, site, recordCount, nowMs);
     }
 
@@ -152,12 +186,12 @@ public final class MoveHistory {
         int limitMs = nowMs - MAX_CHECKPOINT_AGE_MS;
         for (Progress progress : partitions.values()) {
             SiteState state = progress.sites.get(site);
-            int heldCount = (int) state.arrivalTimesMs
+            int arrivedCount = (int) state.arrivalTimesMs
                     .intStream()
                     .filter(timeMs -> timeMs <= limitMs)
                     .count();
             for (Commit commit : progress.commits) {
-                int recordCount = Math.min(commit.recordCount(), heldCount);
+                int recordCount = Math.min(commit.recordCount(), arrivedCount);
                 if (recordCount > state.dueCount
                         && commit.timeMs() <= limitMs
                         && getImportingSinceMs(commit.site(), site) <= limitMs) {

@@ -2,6 +2,7 @@ package io.sitemirror.testbed.checker;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -23,6 +24,7 @@ public final class PartitionHistory {
     private final SiteLog[] logs;
     private final int[] readTimesMs;
     private final IntArrayList acknowledgementTimesMs = new IntArrayList();
+    private int sentCount;
     private int acknowledgedCount;
     private int pendingEndCheckCount;
     private long lastAcknowledgedOffset = -1;
@@ -54,6 +56,17 @@ public final class PartitionHistory {
     /** Returns the name of the origin partition or of its copy at {@code site}. */
     public TopicPartition getTopicPartition(int site) {
         return topicPartitions[site];
+    }
+
+    /** Records a write before it is sent. */
+    public synchronized void recordSend(int sequence) {
+        sentCount = Math.max(sentCount, sequence + 1);
+    }
+
+    /** Returns a condition that holds once the last write that was sent until now is acknowledged. */
+    synchronized BooleanSupplier createAcknowledgedCondition() {
+        int expectedCount = sentCount;
+        return () -> getAcknowledgedCount() >= expectedCount;
     }
 
     /** Records that the origin saved a record; for a transactional one, that its transaction committed. */

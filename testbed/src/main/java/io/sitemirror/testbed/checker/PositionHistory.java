@@ -54,6 +54,12 @@ final class PositionHistory {
     /** By site, the highest origin offset that it has stored as the unclamped position. */
     private final long[] unclampedOffsets;
 
+    /** By site, the highest record count that {@code OffsetFetch} has returned. */
+    private final int[] heldCounts;
+
+    /** The group can commit its last start position again, which other sites may then take for a rewind. */
+    private int resumedCount = Integer.MAX_VALUE;
+
     private int exactSiteMask;
     private int lateClampSiteMask;
     private int highestCount;
@@ -66,6 +72,7 @@ final class PositionHistory {
         observedCounts = new int[run.sites.size()];
         observedSinceMs = new int[run.sites.size()];
         unclampedOffsets = new long[run.sites.size()];
+        heldCounts = new int[run.sites.size()];
         Arrays.fill(observedOffsets, ABSENT);
         Arrays.fill(observedCounts, ABSENT);
     }
@@ -107,6 +114,7 @@ final class PositionHistory {
         boolean countExact = offset != ABSENT && offset <= partition.getReadOffset(site);
         updateObservedOffset(site, offset, nowMs);
         int recordCount = observedCounts[site];
+        heldCounts[site] = Math.max(heldCounts[site], recordCount);
         checkAge(site, Math.min(previousCount, recordCount), connectedSinceMs, nowMs);
         resolveCommits(site, recordCount, connectedSinceMs, nowMs);
         checkUnclampedAge(site, connectedSinceMs, nowMs);
@@ -132,11 +140,19 @@ final class PositionHistory {
         updateObservedOffset(site, offset, nowMs);
         if (offset != ABSENT) {
             int committedCount = highestCount;
+            int heldCount = Math.min(heldCounts[site], resumedCount);
             partition.lookUpRecordCount(site, offset, recordCount -> {
+                run.violations.add(
+                        ViolationKind.POSITION_REGRESSED,
+                        (long) heldCount - recordCount,
+                        nowMs,
+                        () -> describe(site) + " resumed after " + recordCount + " records, but had a position after "
+                                + heldCount);
                 move.skipCount.add(Math.max(0, recordCount - committedCount));
                 move.repeatCount.add(Math.max(0, committedCount - recordCount));
             });
             int recordCount = observedCounts[site];
+            resumedCount = recordCount;
             Commit commit = findFirstCommitAbove(recordCount);
             if (commit != null
                     && Math.min(lastExportMs, run.failovers.getCurrentBeginMs(group, partition, site))
@@ -160,6 +176,14 @@ final class PositionHistory {
 
     boolean hasPosition(int site) {
         return observedOffsets[site] != ABSENT;
+    }
+
+    int getHighestCount() {
+        return highestCount;
+    }
+
+    int getObservedCount(int site) {
+        return observedCounts[site];
     }
 
     /** Returns whether {@code site} has not shown the latest acknowledged commit. */

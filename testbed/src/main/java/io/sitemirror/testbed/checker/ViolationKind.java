@@ -20,6 +20,7 @@ public enum ViolationKind {
     REWIND_LOST(Promise.P4),
     CHECKPOINT_TOO_OLD(Promise.P5),
     REPEATS_BEYOND_CHECKPOINT(Promise.P5),
+    POSITION_REGRESSED(Promise.P5),
     BUDGET_EXCEEDED(Promise.P6),
     DELAYED_RECORD_LOST(Promise.P7);
 

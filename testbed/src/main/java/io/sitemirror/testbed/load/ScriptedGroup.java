@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.GroupProtocol;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -49,16 +52,29 @@ public final class ScriptedGroup implements AutoCloseable {
     /** Returns whether every site has a position for each partition. */
     public boolean hasAllPositions() {
         return IntStream.range(0, sites.size())
-                .allMatch(site -> sites.get(site)
-                        .admin()
-                        .listConsumerGroupOffsets(groupId)
-                        .partitionsToOffsetAndMetadata()
-                        .toCompletionStage()
-                        .handle((offsets, failure) -> failure == null
-                                && offsets.keySet()
-                                        .containsAll(topics.mapPartitions(site).keySet()))
-                        .toCompletableFuture()
-                        .join());
+                .allMatch(site -> fetchOffsets(site)
+                        .filter(offsets -> offsets.keySet()
+                                .containsAll(topics.mapPartitions(site).keySet()))
+                        .isPresent());
+    }
+
+    /**
+     * Returns a condition that holds once no position at {@code site} is below the commits that are due there now. A
+     * partition without a position does not delay it, because the next start must show what a consumer then skips.
+     */
+    public BooleanSupplier createTranslatedCondition(int site) {
+        history.updateDueCounts(site, context.clock.getTimeMs());
+        Map<Partition, Integer> dueCounts = new HashMap<>();
+        topics.mapPartitions(site)
+                .values()
+                .forEach(partition -> dueCounts.put(partition, history.getDueCount(partition, site)));
+        return () -> {
+            fetchOffsets(site)
+                    .ifPresent(offsets -> dueCounts
+                            .entrySet()
+                            .removeIf(due -> checkPosition(due.getKey(), site, offsets, due.getValue())));
+            return dueCounts.isEmpty();
+        };
     }
 
     /** Resets the stopped group at {@code site} to {@code recordCount} records, as {@code kafka-consumer-groups.sh} does. */
@@ -83,5 +99,28 @@ public final class ScriptedGroup implements AutoCloseable {
     public void close() {
         consumers.forEach(ScriptedConsumer::requestStop);
         topics.close();
+    }
+
+    private boolean checkPosition(
+            Partition partition, int site, Map<TopicPartition, OffsetAndMetadata> offsets, int dueCount) {
+        OffsetAndMetadata position = offsets.get(history.getTopicPartition(partition, site));
+        if (position == null) {
+            return true;
+        }
+        OptionalInt recordCount = topics.findRecordCount(partition, site, position.offset());
+        recordCount.ifPresent(
+                count -> history.recordPosition(partition, site, count, dueCount, context.clock.getTimeMs()));
+        return recordCount.isPresent() && recordCount.getAsInt() >= dueCount;
+    }
+
+    private Optional<Map<TopicPartition, OffsetAndMetadata>> fetchOffsets(int site) {
+        return sites.get(site)
+                .admin()
+                .listConsumerGroupOffsets(groupId)
+                .partitionsToOffsetAndMetadata()
+                .toCompletionStage()
+                .handle((offsets, failure) -> Optional.ofNullable(offsets))
+                .toCompletableFuture()
+                .join();
     }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -114,6 +115,15 @@ public final class ScriptedTopics {
     /** Returns the offset of a record that the site's reader has received. */
     long getOffset(Partition partition, int site, int sequence) {
         return Objects.requireNonNull(readers.get(site)).getOffsets(partition).get(sequence);
+    }
+
+    /** Returns the number of records below {@code offset}, or nothing until the site's reader has reached it. */
+    OptionalInt findRecordCount(Partition partition, int site, long offset) {
+        List<Long> offsets =
+                List.copyOf(Objects.requireNonNull(readers.get(site)).getOffsets(partition));
+        return IntStream.range(0, offsets.size())
+                .filter(index -> offsets.get(index) >= offset)
+                .findFirst();
     }
 
     void close() {

@@ -162,6 +162,7 @@ final class SiteProducer implements ClientTask {
         ProducerRecord<byte[], byte[]> record =
                 generator.createRecord(partition.getTopicPartition(site), id, keyRank, System.currentTimeMillis());
         Write write = new Write(index, id.sequence(), RecordGenerator.getPayloadSize(record));
+        partition.recordSend(id.sequence());
         producer.send(record, write);
         return write;
     }

@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
 /**
- * A short run of {@code chaos}. Bounds on time and rate need idle cores, so only the command itself checks them. Nine brokers
+ * A short run of {@code chaos}. Bounds on time and rate need idle cores, so only the command itself checks them. A write or
+ * position that never arrives is an error of the run, a start below a position that the site had is a violation, and {@link LinkBudgetIT}
+ * bounds the rate. Nine brokers
  * saturate a few cores even without faults, so a small machine runs one broker per site and no broker faults.
  */
 @Isolated

@@ -75,6 +75,39 @@ class MoveHistoryTest {
     }
 
     @Test
+    void detectsStartBelowTheSitesOwnCommitAtAnyTime() {
+        startAt(NORTH, 9, 1_001);
+
+        assertThat(run.finishRun()).containsEntry(ViolationKind.POSITION_REGRESSED, 1L);
+    }
+
+    @Test
+    void detectsStartBelowAFetchedPositionBeforeItIsDue() {
+        history.recordPosition(PARTITION, EAST, 8, 0, 2_000);
+        startAt(EAST, 5, 2_001);
+
+        assertThat(run.finishRun()).containsOnly(entry(ViolationKind.POSITION_REGRESSED, 3L));
+    }
+
+    @Test
+    void latePositionViolatesOnlyTheBoundOnAge() {
+        history.updateDueCounts(EAST, 11_000);
+        history.recordPosition(PARTITION, EAST, 8, history.getDueCount(PARTITION, EAST), 11_000);
+        startAt(EAST, 10, 60_000);
+
+        assertThat(run.finishRun()).containsOnlyKeys(ViolationKind.CHECKPOINT_TOO_OLD);
+    }
+
+    @Test
+    void acceptsRewindThatArrivesAfterTheFetch() {
+        history.recordRewind(PARTITION, NORTH, 2, 20_000);
+        history.recordPosition(PARTITION, EAST, 10, 2, 30_000);
+        startAt(EAST, 2, 30_100);
+
+        assertThat(run.finishRun()).isEmpty();
+    }
+
+    @Test
     void detectsSkip() {
         startAt(EAST, 11, 2_000);
 

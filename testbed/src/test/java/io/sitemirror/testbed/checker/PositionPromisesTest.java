@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
 import io.sitemirror.testbed.checker.OutageLog.Kind;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,35 @@ class PositionPromisesTest {
         assertThat(newHistory.checker.hasAllPositions()).isFalse();
         newHistory.observeOffset(HARBOR, COPY_START + 2);
         assertThat(newHistory.checker.hasAllPositions()).isTrue();
+    }
+
+    @Test
+    void progressConditionsWaitForEarlierWritesAndCommitsOnly() {
+        history.commitPosition(5);
+        history.partition.recordSend(10);
+        Map<String, BooleanSupplier> conditions = new HashMap<>(history.checker.createProgressConditions());
+        history.commitPosition(9);
+        history.partition.recordSend(11);
+        history.observeOffset(EAST, COPY_START + 5);
+        history.observeOffset(HARBOR, COPY_START + 4);
+
+        conditions.values().removeIf(BooleanSupplier::getAsBoolean);
+        assertThat(conditions)
+                .containsOnlyKeys(
+                        "the writes to orders-0 at north are acknowledged",
+                        "the commits of group billing are translated at harbor");
+
+        history.writeRecords(1);
+        history.observeOffset(HARBOR, COPY_START + 5);
+        assertThat(conditions.values()).allMatch(BooleanSupplier::getAsBoolean);
+    }
+
+    @Test
+    void detectsMoveBelowAnObservedPositionAtAnyTime() {
+        history.commitPosition(5);
+        history.observeTranslations(5);
+        history.moveGroup(EAST, COPY_START + 2);
+        assertThat(history.finishRun()).containsOnly(entry(ViolationKind.POSITION_REGRESSED, 3L));
     }
 
     @Test
