@@ -126,6 +126,7 @@ public final class ChaosCommand implements Callable<Integer> {
                     });
         }
         HistoryChecker checker = experiment.getChecker();
+        checker.enableOutageSampling();
         MeasurementWindow wholeRun = checker.startWindow();
         report.putFinal("checkpoint_age_max_s", () -> wholeRun.getMaxCheckpointAgeMs() / 1e3);
         report.putFinal("outstanding_count", () -> (double) checker.countOutstanding());
@@ -134,8 +135,6 @@ public final class ChaosCommand implements Callable<Integer> {
         ConcurrentSteps.runAll(List.of(
                 () -> experiment.runFor(WARM_UP),
                 () -> moves.runRound(experiment, options.getLoad().getSeed())));
-        // A group whose site goes dark before its first checkpoint has no position. A late one still violates P5.
-        experiment.waitUntil("every group has its first positions", Experiment.STEP_TIMEOUT, checker::hasAllPositions);
         if (getFaultCount() >= MIN_FAULT_COUNT_FOR_ARCHIVES) {
             experiment.printStep("Creating class-data sharing archives");
             experiment.getTestbed().createClassArchives();

@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.chaos;
 
+import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.bench.SiteFaults;
 import io.sitemirror.testbed.checker.OutageLog;
 import java.util.List;
@@ -55,6 +56,11 @@ final class NetworkFaults {
     }
 
     void runSiteOutage() throws InterruptedException {
+        // No replicator can move a position that never left its site; see journal/bug-move-before-first-translation.md.
+        context.experiment.waitUntil(
+                "every group has its first positions",
+                Experiment.STEP_TIMEOUT,
+                context.experiment.getChecker()::hasAllPositions);
         context.printStep("killing the site and moving its groups");
         outages.stopSite(context.site);
         context.experiment.moveGroups(context.site, context.getOtherSites());

@@ -2,7 +2,6 @@ package io.sitemirror.testbed.chaos;
 
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.bench.SiteFaults;
-import io.sitemirror.testbed.checker.OutageLog;
 import io.sitemirror.testbed.launcher.Testbed;
 import java.util.concurrent.BrokenBarrierException;
 import java.util.concurrent.CyclicBarrier;
@@ -55,14 +54,15 @@ final class SharedOutage {
                 experiment.printStep("Cutting the path between " + site + " and " + peer);
                 experiment
                         .getChecker()
-                        .beginOutage(OutageLog.Kind.LINK, Testbed.SITES.indexOf(site), experiment.getTimeMs());
+                        .getOutages()
+                        .beginPathCut(Testbed.SITES.indexOf(site), Testbed.SITES.indexOf(peer), experiment.getTimeMs());
                 experiment.getTestbed().cutDirection(site, peer);
                 experiment.getTestbed().cutDirection(peer, site);
                 stage = Stage.PATH_CUT;
             }
             case PATH_CUT -> {
                 experiment.printStep("Cutting all links of " + site);
-                experiment.getTestbed().cutSite(site);
+                new SiteFaults(experiment).cutSite(site);
                 stage = Stage.SITE_CUT;
             }
             default -> healLinks();

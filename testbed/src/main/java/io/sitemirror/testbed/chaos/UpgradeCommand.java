@@ -60,6 +60,7 @@ public final class UpgradeCommand implements Callable<Integer> {
 
     private void runScenario(Experiment experiment, Report report) throws InterruptedException {
         long seed = options.getLoad().getSeed();
+        experiment.getChecker().enableOutageSampling();
         MeasurementWindow wholeRun = experiment.getChecker().startWindow();
         report.put("seed", Long.toString(seed));
         report.put("load", options.getLoad().describeVariant());

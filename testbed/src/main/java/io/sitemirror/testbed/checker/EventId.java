@@ -24,6 +24,9 @@ public record EventId(int partitionId, int sequence) {
     /** The encoded size in bytes. */
     public static final int SIZE = 30;
 
+    /** In a compacted topic, a compactable record has the key of the one this many sequences later. */
+    public static final int KEY_PERIOD = 16;
+
     private static final byte[] PREFIX = "{\"id\":\"".getBytes(StandardCharsets.US_ASCII);
     private static final int PARTITION_INDEX = 7;
     private static final int SEQUENCE_INDEX = 13;

@@ -135,7 +135,8 @@ public final class GroupHistory {
             positions[index].recordObservation(target, offsets[index], connectedSinceMs, nowMs);
         }
         // Translations continue during a broker outage, so P4 is sampled at the full rate.
-        boolean mirroring = connectedSinceMs != OutageLog.NEVER
+        boolean mirroring = run.outageSampling
+                || connectedSinceMs != OutageLog.NEVER
                 || run.outages.hasBrokerOutage(site)
                 || run.outages.hasBrokerOutage(target);
         int intervalMs = IDLE_OBSERVATION_INTERVAL_MS;
@@ -230,6 +231,9 @@ public final class GroupHistory {
     }
 
     private int getConnectedSinceMs(int target) {
+        if (run.outages.getPathCutMs(site, target) != OutageLog.NEVER) {
+            return OutageLog.NEVER;
+        }
         return Math.max(
                 run.outages.getConnectedSinceMs(site, coordinatorReturnsMs.get(site)),
                 run.outages.getConnectedSinceMs(target, coordinatorReturnsMs.get(target)));

@@ -95,6 +95,11 @@ public final class HistoryChecker {
         run.preciseAge = true;
     }
 
+    /** Fetches a stale position every second instead of every 6 s also while its link is down, for P4. */
+    public void enableOutageSampling() {
+        run.outageSampling = true;
+    }
+
     /** Requires {@link GroupHistory#recordUnclampedOffset} for every commit that stays clamped for the bound of P5. */
     public void enableUnclampedAge() {
         run.unclampedPositionsRead = true;

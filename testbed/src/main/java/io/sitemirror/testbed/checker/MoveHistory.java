@@ -214,6 +214,9 @@ public final class MoveHistory {
     }
 
     private int getImportingSinceMs(int source, int site) {
+        if (run.outages.getPathCutMs(source, site) != NEVER) {
+            return NEVER;
+        }
         return Math.max(
                 inactiveSinceMs[site], Math.max(run.outages.getLastEndMs(source), run.outages.getLastEndMs(site)));
     }

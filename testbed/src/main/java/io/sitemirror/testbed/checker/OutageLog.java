@@ -28,7 +28,12 @@ public final class OutageLog {
 
     private final Map<Kind, Outage[]> outagesByKind = new EnumMap<>(Kind.class);
 
+    /** By both of its sites, when a cut of one path began, or {@link #NEVER}. */
+    private final int[][] pathCutTimesMs;
+
     OutageLog(int siteCount) {
+        pathCutTimesMs = new int[siteCount][siteCount];
+        Arrays.stream(pathCutTimesMs).forEach(timesMs -> Arrays.fill(timesMs, NEVER));
         for (Kind kind : Kind.values()) {
             Outage[] outages = new Outage[siteCount];
             Arrays.fill(outages, new Outage(0, 0, 0));
@@ -42,7 +47,19 @@ public final class OutageLog {
         }
     }
 
+    /** Records a cut between only two sites. It lasts until the end of a {@link Kind#LINK} outage of {@code site}. */
+    public synchronized void beginPathCut(int site, int peer, int nowMs) {
+        pathCutTimesMs[site][peer] = nowMs;
+    }
+
+    synchronized int getPathCutMs(int site, int otherSite) {
+        return Math.min(pathCutTimesMs[site][otherSite], pathCutTimesMs[otherSite][site]);
+    }
+
     synchronized void end(Kind kind, int site, int nowMs) {
+        if (kind == Kind.LINK) {
+            Arrays.fill(pathCutTimesMs[site], NEVER);
+        }
         Outage outage = getOutages(kind)[site];
         getOutages(kind)[site] = new Outage(outage.previousEndMs(), outage.beginMs(), Math.min(nowMs, outage.endMs()));
     }
@@ -104,7 +121,7 @@ public final class OutageLog {
 
     /** Returns since when mirroring between two sites has been impossible, or {@link #NEVER}. */
     synchronized int getDisconnectedSinceMs(int site, int otherSite) {
-        int sinceMs = NEVER;
+        int sinceMs = getPathCutMs(site, otherSite);
         for (Kind kind : List.of(Kind.LINK, Kind.SITE, Kind.COORDINATOR)) {
             sinceMs = Math.min(sinceMs, Math.min(getBeginMs(kind, site), getBeginMs(kind, otherSite)));
         }

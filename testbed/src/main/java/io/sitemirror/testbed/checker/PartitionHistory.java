@@ -2,6 +2,9 @@ package io.sitemirror.testbed.checker;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.apache.kafka.common.IsolationLevel;
@@ -24,6 +27,9 @@ public final class PartitionHistory {
     private final SiteLog[] logs;
     private final int[] readTimesMs;
     private final IntArrayList acknowledgementTimesMs = new IntArrayList();
+    /** The acknowledged offsets, by sequence, around each acknowledgement that arrived out of order. */
+    private final NavigableMap<Integer, Long> offsetBounds = new TreeMap<>();
+
     private int sentCount;
     private int acknowledgedCount;
     private int pendingEndCheckCount;
@@ -73,7 +79,11 @@ public final class PartitionHistory {
     public synchronized void recordAcknowledgement(int sequence, long offset, int sentMs, int nowMs) {
         // A retried batch can be acknowledged after its successor, so offsets are compared in the order of sequences.
         boolean late = sequence < acknowledgedCount - 1;
-        if (late ? offset >= lastAcknowledgedOffset : offset <= lastAcknowledgedOffset) {
+        if (sequence > acknowledgedCount) {
+            offsetBounds.put(acknowledgedCount - 1, lastAcknowledgedOffset);
+            offsetBounds.put(sequence, offset);
+        }
+        if (late ? !insertLateOffset(sequence, offset) : offset <= lastAcknowledgedOffset) {
             run.violations.add(
                     ViolationKind.WRITE_LOST,
                     Math.abs(lastAcknowledgedOffset - offset) + 1,
@@ -173,7 +183,7 @@ public final class PartitionHistory {
     synchronized void recordRead(int site, IsolationLevel isolation, long offset, int sequence, int nowMs) {
         SequenceCursor cursor = logs[site].getCursor(isolation);
         int expectedSequence = cursor.getNextSequence();
-        SequenceCursor.Arrival arrival = cursor.advance(sequence);
+        SequenceCursor.Arrival arrival = cursor.advance(sequence, sentCount);
         if (isolation == IsolationLevel.READ_COMMITTED) {
             logs[site].getIndex().add(offset, sequence, nowMs);
             logs[site].advanceReadOffset(offset + 1);
@@ -270,6 +280,14 @@ public final class PartitionHistory {
 
     String describe(int site) {
         return topicPartitions[site] + " at " + run.sites.get(site);
+    }
+
+    /** Returns whether {@code offset} lies between those of the nearest acknowledged sequences. */
+    private boolean insertLateOffset(int sequence, long offset) {
+        Map.Entry<Integer, Long> previous = offsetBounds.floorEntry(sequence);
+        Map.Entry<Integer, Long> next = offsetBounds.higherEntry(sequence);
+        offsetBounds.put(sequence, offset);
+        return previous != null && next != null && previous.getValue() < offset && offset < next.getValue();
     }
 
     private int toSequence(int recordCount) {

@@ -21,6 +21,7 @@ final class RunState {
     final LongAccumulator maxCheckpointAgeMs = new LongAccumulator(Math::max, 0);
     final LongAccumulator recentCheckpointAgeMs = new LongAccumulator(Math::max, 0);
     volatile boolean preciseAge;
+    volatile boolean outageSampling;
     volatile boolean unclampedPositionsRead;
 
     private final LongAdder committedDuplicateCount = new LongAdder();

@@ -21,7 +21,8 @@ final class SequenceCursor {
         this.compacted = compacted;
     }
 
-    Arrival advance(int sequence) {
+    /** Compaction can have removed a record only if its key is used again among the first {@code sentCount} records. */
+    Arrival advance(int sequence, int sentCount) {
         if (sequence < nextSequence) {
             boolean late = missingSequences.get(sequence);
             missingSequences.clear(sequence);
@@ -29,7 +30,7 @@ final class SequenceCursor {
         }
         Arrival arrival = Arrival.IN_ORDER;
         for (int absent = nextSequence; absent < sequence; absent++) {
-            if (!compacted || !EventId.isCompactable(absent)) {
+            if (!compacted || !EventId.isCompactable(absent) || absent + EventId.KEY_PERIOD >= sentCount) {
                 missingSequences.set(absent);
                 arrival = Arrival.EARLY;
             }

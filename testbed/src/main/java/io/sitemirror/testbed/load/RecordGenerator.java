@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class RecordGenerator {
     private static final double LOG_KEY_COUNT = Math.log(10_000_000);
     private static final double HOT_PARTITION_SHARE = 0.9;
-    private static final int OVERWRITTEN_KEY_COUNT = 8;
     private static final int SPECIAL_RECORD_PERIOD = 1_000;
     private static final int HEADER_RECORD_PERIOD = 20;
     private static final byte[] CONTENT_TYPE = "application/json".getBytes(StandardCharsets.US_ASCII);
@@ -72,7 +71,7 @@ final class RecordGenerator {
         String key = "BX" + keyRank;
         if (options.isCompacted()) {
             key = EventId.isCompactable(id.sequence())
-                    ? "DOCK" + id.sequence() / 2 % OVERWRITTEN_KEY_COUNT
+                    ? "DOCK" + id.sequence() % EventId.KEY_PERIOD / 2
                     : "BX" + id.sequence();
         } else if (random.nextInt(SPECIAL_RECORD_PERIOD) == 0) {
             return random.nextBoolean() ? null : new byte[0];

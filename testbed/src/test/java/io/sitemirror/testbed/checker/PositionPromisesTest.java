@@ -68,6 +68,26 @@ class PositionPromisesTest {
         assertThat(history.finishRun()).containsOnly(entry(ViolationKind.POSITION_REGRESSED, 3L));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 1"})
+    void cutPathSuspendsTheBoundOnlyBetweenItsSites(int peer, long expectedCount) {
+        history.checker.getOutages().beginPathCut(NORTH, peer, history.nowMs);
+        history.commitPosition(5);
+        history.nowMs += 10_001;
+        history.observeOffset(EAST, COPY_START + 2);
+        assertThat(history.checker.getViolationCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void outageSamplingObservesAStalePositionEverySecond() {
+        history.checker.enableOutageSampling();
+        history.checker.beginOutage(Kind.LINK, HARBOR, history.nowMs);
+        history.commitPosition(5);
+        history.observeOffset(HARBOR, COPY_START + 2);
+        assertThat(history.group.isObservationDue(HARBOR, history.nowMs + 1_000))
+                .isTrue();
+    }
+
     @Test
     void acceptsAgeAtTheBound() {
         history.commitPosition(5);

@@ -80,6 +80,14 @@ class RecordPromisesTest {
     }
 
     @Test
+    void detectsLateAcknowledgementThatReusesAnEarlierOffset() {
+        history.partition.recordAcknowledgement(0, 0, 0, 0);
+        history.partition.recordAcknowledgement(2, 2, 0, 0);
+        history.partition.recordAcknowledgement(1, 0, 0, 0);
+        assertThat(checker.drainRecentViolations()).singleElement().asString().startsWith("WRITE_LOST");
+    }
+
+    @Test
     void detectsReusedOriginOffsets() {
         history.writeAndCopyRecords(3);
         history.partition.recordAcknowledgement(3, 1, 0, 0);
@@ -141,11 +149,25 @@ class RecordPromisesTest {
     @Test
     void acceptsOnlyTheGapsThatCompactionCanCause() {
         ScriptedHistory compacted = new ScriptedHistory(true);
-        compacted.writeRecords(5);
+        compacted.writeRecords(4 + EventId.KEY_PERIOD);
         compacted.appendRecords(EAST, 0, 2, 4);
         assertThat(compacted.checker.getViolationCount()).isZero();
         compacted.appendRecords(HARBOR, 0, 1, 3, 4);
-        assertThat(compacted.finishRun()).containsOnlyKeys(ViolationKind.RECORD_MISSING);
+        assertThat(compacted.checker.drainRecentViolations())
+                .singleElement()
+                .asString()
+                .startsWith("RECORD_MISSING");
+    }
+
+    @Test
+    void detectsGapAtTheLatestRecordOfACompactedKey() {
+        ScriptedHistory compacted = new ScriptedHistory(true);
+        compacted.writeRecords(1 + EventId.KEY_PERIOD);
+        compacted.appendRecords(EAST, 0, 2);
+        assertThat(compacted.checker.drainRecentViolations())
+                .singleElement()
+                .asString()
+                .startsWith("RECORD_MISSING");
     }
 
     @Test

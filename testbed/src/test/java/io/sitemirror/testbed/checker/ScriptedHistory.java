@@ -67,6 +67,7 @@ final class ScriptedHistory {
 
     void writeRecords(int recordCount) {
         for (int count = 0; count < recordCount; count++, writtenCount++) {
+            partition.recordSend(writtenCount);
             partition.recordAcknowledgement(writtenCount, writtenCount, nowMs, nowMs);
             appendRecords(NORTH, writtenCount);
         }

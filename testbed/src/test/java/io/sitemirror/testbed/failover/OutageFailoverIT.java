@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sitemirror.client.ProcessedRecordInterceptor;
 import io.sitemirror.testbed.testing.InjectsFaults;
+import io.sitemirror.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,39 @@ class OutageFailoverIT extends NorthTopicFixture {
 
         testbed.healSite(NORTH);
         assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("source_unreachable");
+    }
+
+    @Test
+    void moveBeforeTheFirstTranslationSkipsNoRecord() {
+        long firstUnprocessedOffset =
+                List.copyOf(topic.awaitLog(EAST, LAST_VALUE).keySet()).get(20);
+        testbed.cutSite(NORTH);
+        group.consumeAt(NORTH, 0, 20);
+
+        try (Consumer<String, String> consumer =
+                group.withProperty("auto.offset.reset", "latest").joinAt(EAST)) {
+            waitUntil(() -> {
+                consumer.poll(MirroredTopic.POLL_INTERVAL);
+                assertThat(consumer.assignment()).isNotEmpty();
+            });
+            long position = consumer.position(topic.getPartition(EAST));
+            KnownBug.expectFailure(
+                    "move-before-first-translation",
+                    "start position",
+                    () -> assertThat(position).as("start position").isLessThanOrEqualTo(firstUnprocessedOffset));
+        }
+    }
+
+    @Test
+    void firstCommitWithoutRunningWorkersIsTranslatedAfterTheirStart() {
+        testbed.killWorker(NORTH, 0);
+        testbed.killWorker(NORTH, 1);
+        group.consumeAt(NORTH, 0, 20);
+
+        testbed.startWorkers(NORTH);
+
+        group.awaitPosition(EAST, 20, LAST_VALUE);
+        group.awaitPosition(HARBOR, 20, LAST_VALUE);
     }
 
     /** Harbor never gets the values from 100 to 199, which East holds. */
