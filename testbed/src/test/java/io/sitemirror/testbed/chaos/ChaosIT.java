@@ -40,6 +40,10 @@ class ChaosIT {
             .filter(kind -> REPLICATED || kind.getScope() != FaultKind.Scope.BROKER)
             .map(FaultKind::toString)
             .toList();
+
+    /** The other moves give a new partition 10 s to get its position, and skip records if a slow machine needs longer. */
+    private static final String MOVES = "overlap,rapid,old-consumer,rewind,both-sides,trial-run,clamped-failback";
+
     private static final Set<ViolationKind> TIMING_VIOLATIONS = Set.of(
             ViolationKind.WRITE_BLOCKED,
             ViolationKind.CHECKPOINT_TOO_OLD,
@@ -50,7 +54,7 @@ class ChaosIT {
     void copiesEachRecordOnceAndSkipsNoPositionUnderFaults() throws IOException {
         StringWriter output = new StringWriter();
         String arguments = "chaos --seed 4 " + SIZE_OPTIONS
-                + " --workers 2 --moves rapid,rewind --keep-going --json --dir target/chaos --kinds "
+                + " --workers 2 --moves " + MOVES + " --keep-going --json --dir target/chaos --kinds "
                 + String.join(",", KINDS);
 
         TestbedMain.createCommandLine().setOut(new PrintWriter(output)).execute(arguments.split(" "));
