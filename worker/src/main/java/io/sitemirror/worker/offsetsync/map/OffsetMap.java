@@ -9,9 +9,6 @@ import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,18 +170,21 @@ public record OffsetMap(
         if (segments.size() <= 1 && losses.isEmpty()) {
             return List.of();
         }
-        return Stream.concat(
-                        IntStream.range(1, segments.size())
-                                .mapToObj(index -> Map.entry(
-                                        segments.get(index).copyOffset(),
-                                        new OriginGap(
-                                                /* start= */ getSegmentEnd(index - 1),
-                                                /* end= */ segments.get(index).start()))),
-                        losses.stream().map(loss -> Map.entry(loss.copyOffset(), loss.gap())))
-                .filter(entry -> entry.getKey() <= copyOffset)
-                .sorted(Map.Entry.comparingByKey())
-                .map(Map.Entry::getValue)
-                .toList();
+        List<OriginGap> gaps = new ArrayList<>();
+        int lossIndex = 0;
+        int lastSegmentIndex = findSegmentIndex(copyOffset);
+        for (int index = 1; index <= lastSegmentIndex; index++) {
+            Segment segment = segments.get(index);
+            OriginPosition gapStart = getSegmentEnd(index - 1);
+            while (lossIndex < losses.size() && losses.get(lossIndex).precedesSegment(segment, gapStart)) {
+                gaps.add(losses.get(lossIndex++).gap());
+            }
+            gaps.add(new OriginGap(gapStart, /* end= */ segment.start()));
+        }
+        while (lossIndex < losses.size() && losses.get(lossIndex).copyOffset() <= copyOffset) {
+            gaps.add(losses.get(lossIndex++).gap());
+        }
+        return List.copyOf(gaps);
     }
 
     /** Returns the copy offset after the last record, or 0. */
