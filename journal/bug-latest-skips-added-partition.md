@@ -6,7 +6,7 @@
 
 **Cause.** The copy's initial partition count was only in the sink's memory.
 
-**Fix.** The leader stores the added partitions in the copy's catalog entry. The first version removed the count in memory. `SinkTaskTest` failed, as would a site whose leader is not upgraded yet, so the sink uses both.
+**Fix.** The leader stores the added partitions in the copy's catalog entry. The first version removed the count in memory. `SinkTaskTest` failed, as would a site whose leader is not upgraded yet, so the sink uses both. An independent test then lost 100 records in an adopted copy that already had the partition, so the initial count is now at most the origin's.
 
 **Test.** `NewPartitionTest`, `CopyHistoryTrackerTest`
 

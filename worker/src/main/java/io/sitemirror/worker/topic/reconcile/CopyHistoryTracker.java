@@ -83,8 +83,10 @@ final class CopyHistoryTracker {
         if (!previous.topicId().equals(topic.topicId())) {
             return new CopyHistory(false, 0, topic.history().createdMs());
         }
-        int initialCount =
-                previous.origin().topicId().equals(origin.topicId()) ? previous.getInitialPartitionCount() : 0;
+        int initialCount = previous.origin().topicId().equals(origin.topicId())
+                ? Math.min(
+                        previous.getInitialPartitionCount(), previous.origin().partitionCount())
+                : 0;
         return new CopyHistory(
                 previous.history().newTopic(),
                 Math.max(0, topic.partitionCount() - initialCount),

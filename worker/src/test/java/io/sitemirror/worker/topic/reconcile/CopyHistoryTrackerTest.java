@@ -48,11 +48,22 @@ class CopyHistoryTrackerTest {
         assertThat(storeCopy("orders", 1, 3, 1).lateStart()).isFalse();
     }
 
+    @Test
+    void countsTheSurplusPartitionsOfAnAdoptedCopyAsAdded() {
+        storeCopy("orders", 1, 1, 1, 4);
+
+        assertThat(storeCopy("orders", 1, 1, 2, 4).addedPartitionCount()).isEqualTo(3);
+    }
+
     private CopyHistory storeCopy(String name, int originId, int copyId, int partitionCount) {
+        return storeCopy(name, originId, copyId, partitionCount, partitionCount);
+    }
+
+    private CopyHistory storeCopy(String name, int originId, int copyId, int partitionCount, int copyPartitionCount) {
         OriginTopic origin = new OriginTopic("north", name, new Uuid(1, originId), partitionCount, Map.of());
         CatalogEntry entry = tracker.addHistories(
                         new CatalogState(entries),
-                        List.of(CatalogEntry.Copy.create(origin, new Uuid(2, copyId), partitionCount, 1_000, true)))
+                        List.of(CatalogEntry.Copy.create(origin, new Uuid(2, copyId), copyPartitionCount, 1_000, true)))
                 .get(0);
         entries.put(entry.getKey(), entry);
         return ((CatalogEntry.Copy) entry).topic().history();
