@@ -6,8 +6,11 @@ Fixed for records that are newer than the adopted ones. **Found by** reading the
 
 **Cause.** That progress has no topic ID, and was taken for a position in the current topic.
 
-**Fix.** The adoption stores each partition's largest timestamp. Before its first subscription, `AdoptionProbe` asks the origin for the first newer record.
-If that lies below the progress, it was never copied, so copying starts at the origin's start, with `origin_recreated`.
+**Fix.** The adoption stores each partition's largest timestamp. Before its first subscription, `AdoptionProbe` reads the origin's last record below the progress.
+In the same topic, that is the last adopted one. If it is newer than all of them, it was never copied, so copying starts at the origin's start, with `origin_recreated`.
+
+**Failed attempt.** The first version took any newer record below the progress as proof. An independent test then got 586 duplicates, because the remote topic's retention
+had deleted one record with a later timestamp.
 
 | Rejected by reasoning | Why |
 |---|---|
@@ -16,7 +19,7 @@ If that lies below the progress, it was never copied, so copying starts at the o
 
 **Test.** `AdoptionAfterRecreationTest`, `BrokerTargetClusterIT`
 
-**Cost.** One more link round trip per adopted partition, at each takeover until its first record is copied.
+**Cost.** One more link round trip and up to 100 records per adopted partition, at each takeover until its first record is copied.
 
 **What remains.** A recreated topic whose records are no newer than the adopted ones, or a remote topic that retention has emptied. An empty one has no evidence at all.
 `copiesARecreatedOriginWithOlderTimestampsFromItsStart` is expected to fail.

@@ -20,24 +20,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** MirrorMaker 2 has copied five records with the timestamp 100. */
+/** MirrorMaker 2 has copied 200 records with the timestamp 100. */
 class AdoptionAfterRecreationTest extends LinkedSinkScenario {
     @BeforeEach
     void adoptCopy() {
         createTopic("delete");
-        copy.appendRecords(createRecords(5, 100));
-        OriginPosition progress = new OriginPosition(origin.getTopicId(), OriginPosition.UNKNOWN_EPOCH, 5);
+        copy.appendRecords(createRecords(200, 100));
+        OriginPosition progress = new OriginPosition(origin.getTopicId(), OriginPosition.UNKNOWN_EPOCH, 200);
         RemoteTopic topic = target.catalog
                 .get()
                 .remoteTopics()
                 .get(SinkFixture.COPY)
-                .withAdoptedPrefixes(Map.of(0, new AdoptedPrefix(5, progress, 100)));
+                .withAdoptedPrefixes(Map.of(0, new AdoptedPrefix(200, progress, 100)));
         target.catalog.set(new TopicCatalog(true, Map.of(), Map.of(topic.name(), topic), Map.of()));
         target.syncs.storeProgress(new TopicIdPartition(copy.getTopicId(), 0, SinkFixture.COPY), progress);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 5, 8})
+    @ValueSource(ints = {3, 150, 200, 208})
     void copiesARecreatedOriginFromItsStart(int recordCount) {
         origin.appendRecords(createRecords(recordCount, 101));
 
@@ -56,8 +56,21 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
         if (hasNewerAbortedRecord) {
             appendAbortedTransaction();
         }
-        origin.appendRecords(createRecords(5 - (int) origin.getEndOffset(), 100));
+        origin.appendRecords(createRecords(200 - (int) origin.getEndOffset(), 100));
         origin.appendRecords(createRecords(2, 101));
+
+        runSink();
+
+        assertThat(target.getCopiedHeaders(0)).hasSize(2);
+        assertThat(target.problems.getProblems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 198})
+    void continuesIfTheCopyHasDeletedARecordWithALaterTimestamp(int offset) {
+        for (int index = 0; index < 202; index++) {
+            origin.appendRecords(createRecords(1, index == offset ? 500 : 100));
+        }
 
         runSink();
 
@@ -67,7 +80,7 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
 
     @Test
     void copiesARecreatedOriginWithOlderTimestampsFromItsStart() {
-        origin.appendRecords(createRecords(8, 99));
+        origin.appendRecords(createRecords(208, 99));
 
         runSink();
 
@@ -76,7 +89,7 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
                 "copied records",
                 () -> assertThat(target.getCopiedHeaders(0))
                         .as("copied records")
-                        .hasSize(8));
+                        .hasSize(208));
     }
 
     private static List<LogRecord> createRecords(int count, long timestamp) {

@@ -1,60 +1,83 @@
 package io.sitemirror.worker.sink.divergence;
 
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Finds whether the origin has a record below an adopted prefix's end that is newer than all of the prefix. The progress
+ * Finds whether the origin's last record below an adopted prefix's end is newer than all of the prefix. The progress
  * then belongs to a deleted topic, and the result is the origin's start. See journal/bug-adoption-after-recreation.md.
  */
-public final class AdoptionProbe extends OriginProbe {
+public final class AdoptionProbe implements Cancellable {
+    /** The last offsets may hold markers, aborted records or compaction gaps. */
+    private static final long WINDOW_OFFSET_COUNT = 100;
+
+    private final SearchScope scope;
     private final AdoptedPrefix prefix;
+    private final Consumer<Optional<OriginPosition>> onResult;
+    private Window window;
 
     public AdoptionProbe(SearchScope scope, AdoptedPrefix prefix, Consumer<Optional<OriginPosition>> onResult) {
-        super(
-                scope,
-                listener -> scope.feed()
-                        .start(
-                                scope.origin(),
-                                prefix.originEnd().topicId(),
-                                new StartPosition(prefix.maxTimestamp() + 1),
-                                listener),
-                onResult);
+        this.scope = scope;
         this.prefix = prefix;
+        this.onResult = onResult;
+        window = new Window(prefix.originEnd().offset());
     }
 
-    /** A start below the prefix's end proves nothing, because a lookup by timestamp also matches markers. */
     @Override
-    public void onStart(OriginPosition position) {
-        if (!prefix.containsPosition(position)) {
-            finishProbe(Optional.empty());
+    public void cancel() {
+        window.cancel();
+    }
+
+    /** Reads the last offsets below {@code endOffset}. */
+    private final class Window extends OriginProbe {
+        private final long endOffset;
+        private long lastTimestamp = -1;
+
+        Window(long endOffset) {
+            super(
+                    scope,
+                    new OriginPosition(
+                            prefix.originEnd().topicId(),
+                            OriginPosition.UNKNOWN_EPOCH,
+                            Math.max(0, endOffset - WINDOW_OFFSET_COUNT)),
+                    onResult);
+            this.endOffset = endOffset;
         }
-    }
 
-    @Override
-    public void onBlock(RecordBlock block) {
-        PackedRecords records = block.records();
-        for (int index = 0; index < records.size(); index++) {
-            if (records.getOffset(index) < prefix.originEnd().offset()
-                    && records.getTimestamp(index) > prefix.maxTimestamp()) {
-                finishProbe(Optional.of(prefix.getOriginStart()));
-                return;
+        @Override
+        public void onBlock(RecordBlock block) {
+            PackedRecords records = block.records();
+            for (int index = 0; index < records.size() && records.getOffset(index) < endOffset; index++) {
+                lastTimestamp = records.getTimestamp(index);
+            }
+            if (block.nextPosition().offset() >= endOffset) {
+                onLogEnd();
+            } else {
+                skipBlock(block);
             }
         }
-        if (records.isEmpty()) {
-            skipBlock(block);
-        } else {
-            finishProbe(Optional.empty());
-        }
-    }
 
-    @Override
-    public void onRecordsLost(long firstLostOffset, OriginPosition nextPosition) {
-        // The stream continues at the first retained record.
+        @Override
+        public void onRecordsLost(long firstLostOffset, OriginPosition nextPosition) {
+            // The stream continues at the first retained record.
+        }
+
+        /** The origin's log ends before this window. */
+        @Override
+        public void onDivergence(long previousOffset, OriginPosition divergence) {
+            cancel();
+            window = new Window(Math.min(endOffset, divergence.offset()));
+        }
+
+        @Override
+        void onLogEnd() {
+            finishProbe(
+                    lastTimestamp > prefix.maxTimestamp() ? Optional.of(prefix.getOriginStart()) : Optional.empty());
+        }
     }
 }

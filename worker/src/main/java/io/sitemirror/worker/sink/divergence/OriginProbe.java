@@ -8,7 +8,6 @@ import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** A short subscription whose result is an origin position, or nothing if the origin's log ends or diverges first. */
 abstract class OriginProbe implements FeedListener, Cancellable {
@@ -19,20 +18,13 @@ abstract class OriginProbe implements FeedListener, Cancellable {
     private final Cancellable endCheck;
 
     OriginProbe(SearchScope scope, OriginPosition start, Consumer<Optional<OriginPosition>> onResult) {
-        this(scope, listener -> scope.feed().resume(scope.origin(), start, listener), onResult);
-    }
-
-    OriginProbe(
-            SearchScope scope,
-            Function<FeedListener, FeedSubscription> subscriber,
-            Consumer<Optional<OriginPosition>> onResult) {
         this.onResult = onResult;
-        subscription = subscriber.apply(this);
+        subscription = scope.feed().resume(scope.origin(), start, this);
         long subscribedNanos = subscription.getCaughtUpNanos();
         // A stream that starts at the end of the log has no event.
         endCheck = scope.scheduler().scheduleRepeatedly(END_CHECK_INTERVAL, () -> {
             if (subscription.getCaughtUpNanos() > subscribedNanos) {
-                finishProbe(Optional.empty());
+                onLogEnd();
             }
         });
     }
@@ -44,12 +36,16 @@ abstract class OriginProbe implements FeedListener, Cancellable {
     }
 
     @Override
-    public void onStart(OriginPosition position) {
+    public final void onStart(OriginPosition position) {
         throw new IllegalStateException("A resumed stream started at " + position);
     }
 
     @Override
-    public final void onDivergence(long previousOffset, OriginPosition divergence) {
+    public void onDivergence(long previousOffset, OriginPosition divergence) {
+        finishProbe(Optional.empty());
+    }
+
+    void onLogEnd() {
         finishProbe(Optional.empty());
     }
 
