@@ -10,4 +10,8 @@
 
 **Test.** `RecordSelectionTest.endsTheBatchWhereTheCodecChanges`
 
-**Cost and limits.** One local produce round trip per change of codec in a partition. Not measured.
+**Failed attempt.** At first the rule had no exception. An independent test with two producers of 750 records/s, one with lz4, left a copy 27,896 records behind after 40 s, and growing:
+a partition has one append in flight, and a request one batch per partition. A backlog of 200 boundaries, or of 8 in a full batch, is now merged as before
+(`RecordQueueTest.mergesBatchesOnlyIfTheirBoundariesFormABacklog`).
+
+**Cost and limits.** Records in such a backlog change their codec. The alternative ends in loss by retention. Several appends in flight would keep both, and were not attempted.

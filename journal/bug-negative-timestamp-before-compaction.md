@@ -6,8 +6,8 @@
 
 **Cause.** A record with a timestamp below -1 got its own batch only if its topic was already compacted.
 
-**Fix.** It always does.
+**Fix.** It also does in other topics. Doing so without exception left a copy with 10,600 of 100,001 records in an independent test, so a [backlog](bug-codec-not-preserved.md) of them is merged again.
 
 **Test.** `RecordSelectionTest.separatesNegativeTimestamps`
 
-**Cost and limits.** One local produce round trip per such record. Not measured.
+**Cost and limits.** Such a merged batch can still stop the cleaner if its topic is compacted later.

@@ -466,8 +466,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             return;
         }
         state = State.BUSY;
-        RecordSelection records =
-                queue.selectRecords(Math.min(batchSizeLimit, settings.topic().maxMessageBytes()));
+        RecordSelection records = queue.selectRecords(
+                Math.min(batchSizeLimit, settings.topic().maxMessageBytes()),
+                settings.topic().origin().isCompacted());
         lastBatch = new BatchSummary(records.getRecordCount(), records.getSize(), records.hasKeylessRecord());
         if (records.hasRecordWithoutTimestamp()) {
             context.requirements().requireRetentionMargin(partition.topic());

@@ -285,8 +285,19 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     }
 
     /** Selects the leading records, which stay queued until {@link #acknowledgeRecords}. */
-    RecordSelection selectRecords(int maxSize) {
-        RecordSelection selection = new RecordSelection(maxSize);
+    RecordSelection selectRecords(int maxSize, boolean compacted) {
+        RecordSelection exact = selectRecords(maxSize, RecordSelection.Merging.NONE);
+        if (!exact.endsAtBoundary()) {
+            return exact;
+        }
+        RecordSelection merged = selectRecords(
+                maxSize,
+                compacted ? RecordSelection.Merging.CODECS : RecordSelection.Merging.CODECS_AND_NEGATIVE_TIMESTAMPS);
+        return merged.justifiesMerging() ? merged : exact;
+    }
+
+    private RecordSelection selectRecords(int maxSize, RecordSelection.Merging merging) {
+        RecordSelection selection = new RecordSelection(maxSize, merging);
         int firstIndex = headRecordIndex;
         for (Entry entry : entries) {
             if (!(entry instanceof Records records && selection.addRecords(records.block(), firstIndex))) {

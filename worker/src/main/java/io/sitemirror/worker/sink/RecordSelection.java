@@ -20,26 +20,41 @@ import org.apache.kafka.common.header.Header;
 /** The consecutive records that will form one batch. */
 final class RecordSelection implements PendingRecords {
     private static final String NO_CODEC = "none";
+    private static final int MIN_BOUNDARY_COUNT = 200;
+    private static final int MIN_FULL_BATCH_BOUNDARY_COUNT = 8;
     /** Key, value and their lengths, plus one byte each by which the header count and record length can grow. */
     private static final int ORIGIN_HEADER_SIZE = OriginHeader.KEY.length() + OriginHeader.SIZE + 4;
 
     /** A part of a block, so that a queued batch has no objects per record. */
     private record Range(PackedRecords records, int startIndex, int endIndex) {}
 
+    /** Which boundaries between records a batch may span. */
+    enum Merging {
+        NONE,
+        CODECS,
+        CODECS_AND_NEGATIVE_TIMESTAMPS
+    }
+
     private final List<Range> ranges = new ArrayList<>(1);
 
     private final int maxSize;
+    private final Merging merging;
+    private String blockCodec = NO_CODEC;
+    private int boundaryCount;
     private Uuid topicId = Uuid.ZERO_UUID;
     private String codec = NO_CODEC;
     private int size = ProduceBatch.HEADER_SIZE;
     private int recordCount;
     private boolean hasKeylessRecord;
-    private boolean hasNegativeTimestamp;
+    private boolean followsNegativeTimestamp;
+    private boolean full;
+    private boolean endsAtBoundary;
     private boolean hasRecordWithoutTimestamp;
     private long maxTimestamp = -1;
 
     /** Creates a selection of up to {@code maxSize} bytes before compression, or of one larger record. */
-    RecordSelection(int maxSize) {
+    RecordSelection(int maxSize, Merging merging) {
+        this.merging = merging;
         this.maxSize = maxSize;
     }
 
@@ -51,14 +66,22 @@ final class RecordSelection implements PendingRecords {
         for (; index < records.size(); index++) {
             int recordSize = ProduceBatch.getMaxRecordSize(records.getDataSize(index), records.getHeaderCount(index))
                     + ORIGIN_HEADER_SIZE;
-            hasNegativeTimestamp |= records.getTimestamp(index) < -1;
-            // Kafka's log cleaner fails if it has to rebuild a batch with a negative timestamp, and any
-            // topic can become compacted.
-            if (recordCount > 0
-                    && (recordSize > maxSize - size || hasNegativeTimestamp || !codec.equals(block.codec()))) {
-                break;
+            boolean negative = records.getTimestamp(index) < -1;
+            if (recordCount > 0) {
+                // Kafka's log cleaner fails if it has to rebuild a batch with a negative timestamp.
+                boolean timestampBoundary = negative || followsNegativeTimestamp;
+                boolean codecBoundary = !blockCodec.equals(block.codec());
+                full = recordSize > maxSize - size;
+                endsAtBoundary = (codecBoundary && merging == Merging.NONE)
+                        || (timestampBoundary && merging != Merging.CODECS_AND_NEGATIVE_TIMESTAMPS);
+                if (full || endsAtBoundary) {
+                    break;
+                }
+                boundaryCount += timestampBoundary || codecBoundary ? 1 : 0;
             }
-            codec = block.codec();
+            followsNegativeTimestamp = negative;
+            blockCodec = block.codec();
+            codec = codec.equals(NO_CODEC) ? blockCodec : codec;
             recordCount++;
             hasKeylessRecord |= !records.hasKey(index);
             hasRecordWithoutTimestamp |= records.getTimestamp(index) < 0;
@@ -67,6 +90,16 @@ final class RecordSelection implements PendingRecords {
         }
         ranges.add(new Range(records, firstIndex, index));
         return index == records.size();
+    }
+
+    /** Returns whether a selection that merges more could have further records. */
+    boolean endsAtBoundary() {
+        return endsAtBoundary && !full;
+    }
+
+    /** Returns whether separate batches would need so many round trips that the partition falls behind. */
+    boolean justifiesMerging() {
+        return boundaryCount >= (full ? MIN_FULL_BATCH_BOUNDARY_COUNT : MIN_BOUNDARY_COUNT);
     }
 
     boolean hasKeylessRecord() {

@@ -20,6 +20,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordQueueTest {
     private static final Uuid TOPIC_ID = new Uuid(1, 1);
@@ -58,7 +60,7 @@ class RecordQueueTest {
         queue.onBlock(createBlock(10, 11));
 
         for (long copyOffset = 100; queue.advanceToRecords(recorder); ) {
-            int recordCount = queue.selectRecords(1_000).getRecordCount();
+            int recordCount = queue.selectRecords(1_000, false).getRecordCount();
             queue.acknowledgeRecords(recordCount, copyOffset, recorder, new FlowCounters());
             copyOffset += recordCount;
         }
@@ -105,5 +107,24 @@ class RecordQueueTest {
                 createPosition(nextOffset),
                 nextOffset,
                 10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "100, gzip, 0, false, 1", "1000, gzip, 0, false, 1000", "1000, gzip, 0, true, 1000",
+        "100, none, -5, false, 1", "1000, none, -5, false, 1000", "1000, none, -5, true, 1"
+    })
+    void mergesBatchesOnlyIfTheirBoundariesFormABacklog(
+            int blockCount, String otherCodec, long timestamp, boolean compacted, int expectedCount) {
+        for (int offset = 0; offset < blockCount; offset++) {
+            queue.onBlock(new RecordBlock(
+                    TestRecords.packRecords(List.of(new OriginRecord(offset, 0, timestamp, null, null, new Header[0]))),
+                    offset % 2 == 0 ? "none" : otherCodec,
+                    new OriginPosition(TOPIC_ID, 0, offset + 1),
+                    blockCount,
+                    0));
+        }
+
+        assertThat(queue.selectRecords(1_000_000, compacted).getRecordCount()).isEqualTo(expectedCount);
     }
 }

@@ -19,7 +19,7 @@ class RecordSelectionTest {
         List<OriginRecord> records = List.of(
                 new OriginRecord(0, 0, firstTimestamp, null, null, new Header[0]),
                 new OriginRecord(1, 0, secondTimestamp, null, null, new Header[0]));
-        RecordSelection selection = new RecordSelection(1_000);
+        RecordSelection selection = new RecordSelection(1_000, RecordSelection.Merging.NONE);
 
         selection.addRecords(
                 new RecordBlock(
@@ -32,7 +32,7 @@ class RecordSelectionTest {
     @ParameterizedTest
     @CsvSource({"none, zstd, 1", "zstd, none, 1", "zstd, gzip, 1", "zstd, zstd, 2"})
     void endsTheBatchWhereTheCodecChanges(String firstCodec, String secondCodec, int expectedCount) {
-        RecordSelection selection = new RecordSelection(1_000);
+        RecordSelection selection = new RecordSelection(1_000, RecordSelection.Merging.NONE);
         int offset = 0;
         for (String codec : List.of(firstCodec, secondCodec)) {
             List<OriginRecord> records = List.of(new OriginRecord(offset++, 0, 0, null, null, new Header[0]));
