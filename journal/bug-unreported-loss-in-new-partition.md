@@ -10,4 +10,4 @@
 
 **Test.** `NewPartitionTest`, `CopyHistoryTrackerTest`, `TopicReconciliationIT.marksTheFirstTopicOfASiteWithAnEmptyListAsNew`
 
-**Cost and limits.** An old topic that becomes mirrored through an ACL, the origin's file alone or a restart of all workers is reported too. A topic in a site's first list is not: it was never being mirrored. The origin could export which topics it saw being created.
+**Cost and limits.** An old topic that becomes mirrored through an ACL or the origin's file alone is reported too. Two independent tests got that false report after a restart with another filter, so the catalog now has the filter's hash, and no topic is new for an hour after such a restart. A topic in a site's first list is not: it was never being mirrored. The origin could export which topics it saw being created.

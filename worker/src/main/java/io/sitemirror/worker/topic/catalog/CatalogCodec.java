@@ -71,6 +71,8 @@ final class CatalogCodec {
             message.setRetentionMargin(margin.name());
         } else if (entry instanceof CatalogEntry.ListedSite listed) {
             message.setListedSite(listed.alias());
+        } else if (entry instanceof CatalogEntry.TopicFilter filter) {
+            message.getTopicFilterBuilder().setHash(filter.hash()).setChangedMs(filter.changedMs());
         } else if (entry instanceof KeptLimits kept) {
             message.getKeptLimitsBuilder()
                     .setName(kept.name())
@@ -140,6 +142,10 @@ final class CatalogCodec {
                         Map.copyOf(message.getKeptLimits().getLimitsMap()));
             case RETENTION_MARGIN -> new CatalogEntry.RetentionMargin(message.getRetentionMargin());
             case LISTED_SITE -> new CatalogEntry.ListedSite(message.getListedSite());
+            case TOPIC_FILTER ->
+                new CatalogEntry.TopicFilter(
+                        message.getTopicFilter().getHash(),
+                        message.getTopicFilter().getChangedMs());
             case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
         };
     }

@@ -166,4 +166,14 @@ public sealed interface CatalogEntry {
             return VERSION_3_KEY_PREFIX + "listed/" + alias;
         }
     }
+
+    /** A hash of the settings that select topics, and the wall-clock time at which a leader first used them. */
+    record TopicFilter(int hash, long changedMs) implements CatalogEntry {
+        static final String KEY = VERSION_3_KEY_PREFIX + "filter";
+
+        @Override
+        public String getKey() {
+            return KEY;
+        }
+    }
 }

@@ -66,6 +66,10 @@ public record CatalogState(Map<String, CatalogEntry> entries) {
         return (CompactionSuspension) entries.get(CompactionSuspension.toKey(name));
     }
 
+    public CatalogEntry.@Nullable TopicFilter findTopicFilter() {
+        return (CatalogEntry.TopicFilter) entries.get(CatalogEntry.TopicFilter.KEY);
+    }
+
     public boolean hasRetentionMargin(String name) {
         return contains(new CatalogEntry.RetentionMargin(name));
     }

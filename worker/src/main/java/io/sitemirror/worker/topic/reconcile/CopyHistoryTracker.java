@@ -10,6 +10,7 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.catalog.CatalogState;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,9 @@ final class CopyHistoryTracker {
     private final IdentityHashMap<MirrorConfig, Long> lastUseNanos = new IdentityHashMap<>();
     private final BiPredicate<MirrorConfig, OriginTopic> topicFilter;
     private @Nullable TopicsConfig topics;
+    private CatalogEntry.@Nullable TopicFilter lastFilter;
+    private long unseenChangeMs;
+    private boolean recentlyChangedUnseen;
 
     CopyHistoryTracker(BiPredicate<MirrorConfig, OriginTopic> topicFilter) {
         this.topicFilter = topicFilter;
@@ -37,6 +41,23 @@ final class CopyHistoryTracker {
         lastUseNanos.values().removeIf(nanos -> nowNanos - nanos > CONFIG_RETENTION.toNanos());
         lastUseNanos.put(config, nowNanos);
         topics = config.topics();
+    }
+
+    /** Returns the entry for {@code config}. After a change that this leader did not see, no topic is new for a while. */
+    CatalogEntry recordFilter(CatalogState state, MirrorConfig config, long nowMs) {
+        int hash = Arrays.asList(config.topics().include(), config.topics().exclude(), config.flows())
+                .toString()
+                .hashCode();
+        CatalogEntry.TopicFilter stored = state.findTopicFilter();
+        CatalogEntry.TopicFilter filter = stored != null && stored.hash() == hash
+                ? stored
+                : new CatalogEntry.TopicFilter(hash, stored == null ? 0 : nowMs);
+        if (stored != null && !stored.equals(lastFilter)) {
+            unseenChangeMs = filter.changedMs();
+        }
+        lastFilter = filter;
+        recentlyChangedUnseen = nowMs - unseenChangeMs < CONFIG_RETENTION.toMillis();
+        return filter;
     }
 
     List<CatalogEntry> addHistories(CatalogState state, List<CatalogEntry> entries) {
@@ -70,6 +91,7 @@ final class CopyHistoryTracker {
         if (stored == null) {
             return new CopyHistory(
                     copiedSites.contains(origin.site())
+                            && !recentlyChangedUnseen
                             && lastUseNanos.keySet().stream().allMatch(config -> topicFilter.test(config, origin)),
                     0);
         }

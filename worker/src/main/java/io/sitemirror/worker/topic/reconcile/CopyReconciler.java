@@ -95,6 +95,7 @@ final class CopyReconciler {
         });
         entries.addAll(updateCopies(state, existingCopies, exports));
         exports.keySet().forEach(site -> entries.add(new CatalogEntry.ListedSite(site)));
+        entries.add(histories.recordFilter(state, context.config().get(), System.currentTimeMillis()));
         histories.recordConfig(context.config().get(), context.nanoClock().getAsLong());
         storeEntries(entries);
         createInBatches(missingCopies);

@@ -35,6 +35,7 @@ class CatalogCodecTest {
                 new CatalogEntry.CompactionSuspension("north.orders", 7),
                 new CatalogEntry.RetentionMargin("north.orders"),
                 new CatalogEntry.ListedSite("north"),
+                new CatalogEntry.TopicFilter(-3, 9),
                 new CatalogEntry.KeptLimits("north.orders", new Uuid(1, 2), Map.of("retention.ms", Long.MAX_VALUE)),
                 new CatalogEntry.Adoption(
                         "north.orders",
@@ -76,8 +77,9 @@ class CatalogCodecTest {
 
     /** Workers that know only format version 1 read every key with its prefix, and no other. */
     private static void assertKeyPrefix(CatalogEntry entry) {
-        boolean needsVersion3 =
-                entry instanceof CatalogEntry.RetentionMargin || entry instanceof CatalogEntry.ListedSite;
+        boolean needsVersion3 = entry instanceof CatalogEntry.RetentionMargin
+                || entry instanceof CatalogEntry.ListedSite
+                || entry instanceof CatalogEntry.TopicFilter;
         boolean needsVersion2 = entry instanceof CatalogEntry.RequiredBatchSize
                 || entry instanceof CatalogEntry.CompactionSuspension
                 || entry instanceof CatalogEntry.KeptLimits;

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class CopyHistoryTrackerTest {
     private final Map<String, CatalogEntry> entries = new HashMap<>();
-    private final CopyHistoryTracker tracker =
+    private CopyHistoryTracker tracker =
             new CopyHistoryTracker((config, topic) -> !topic.name().equals("excluded"));
 
     @Test
@@ -46,6 +46,29 @@ class CopyHistoryTrackerTest {
         tracker.recordConfig(TestConfigs.createThreeSites(""), 1);
         assertThat(storeCopy("orders", 1, 1, 1).lateStart()).isTrue();
         assertThat(storeCopy("orders", 1, 3, 1).lateStart()).isFalse();
+    }
+
+    @Test
+    void marksNoTopicAsNewForAnHourAfterARestartWithAnotherFilter() {
+        String filter = "topics: {exclude: [audit]}";
+        restartLeader(filter, 0);
+        storeCopy("orders", 1, 1, 1);
+        restartLeader(filter, 1);
+        assertThat(storeCopy("returns", 2, 2, 1).newTopic()).isTrue();
+
+        restartLeader("", 2);
+        assertThat(storeCopy("audit", 3, 3, 1).newTopic()).isFalse();
+        restartLeader("", 30);
+        assertThat(storeCopy("payments", 4, 4, 1).newTopic()).isFalse();
+        restartLeader("", 63);
+        assertThat(storeCopy("invoices", 5, 5, 1).newTopic()).isTrue();
+    }
+
+    private void restartLeader(String yaml, int minute) {
+        tracker = new CopyHistoryTracker((config, topic) -> true);
+        CatalogEntry entry = tracker.recordFilter(
+                new CatalogState(entries), TestConfigs.createThreeSites(yaml), 1_000_000_000L + minute * 60_000L);
+        entries.put(entry.getKey(), entry);
     }
 
     @Test
