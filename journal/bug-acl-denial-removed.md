@@ -10,4 +10,6 @@ Reading showed a second window: topics were exported and copied before the ACL s
 
 **Test.** `TopicReconciliationIT.keepsTheAclsOfACopyWhoseOriginIsNoLongerExported` and `exportsTheDenialOfATopicThatDoesNotExist`. Both failed before.
 
+**Open.** An independent test found that a deleted group denial stays while a third site has been dark since the leader's start. That only denies access. Storing which sites export each denial would end the wait, but a dark site may have added one since. `deletesAGroupDenialWhileAThirdSiteIsDark` is expected to fail.
+
 **Cost.** Other sites' workers learn the names in ACLs of unmirrored topics.

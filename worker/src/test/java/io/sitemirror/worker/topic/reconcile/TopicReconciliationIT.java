@@ -612,6 +612,26 @@ class TopicReconciliationIT {
     }
 
     @Test
+    void deletesAGroupDenialWhileAThirdSiteIsDark() {
+        AclBinding denial = createAcl(GROUP, "dark", "clerk", DENY, AclOperation.READ);
+        AclBinding marker = createAcl(GROUP, "applied", "clerk", ALLOW, AclOperation.READ);
+        harbor.exports.clear();
+        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(denial), true));
+        waitForAcls("User:clerk", denial);
+
+        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(marker), true));
+        harbor.runCyclesUntil(() -> assertThat(describeAcls("User:clerk")).contains(marker));
+        List<AclBinding> acls = describeAcls("User:clerk");
+        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(), true));
+        harbor.exports.put("east", new SiteExports(Map.of(), Set.of(), true));
+        waitForAcls("User:clerk");
+        harbor.exports.remove("east");
+
+        expectFailure(
+                "acl-denial-removed", "ACLs", () -> assertThat(acls).as("ACLs").doesNotContain(denial));
+    }
+
+    @Test
     void exportsTheDenialOfATopicThatDoesNotExist() {
         AclBinding denial = createAcl(TOPIC, "deleted", "auditor", DENY, AclOperation.READ);
         storeAcl(denial);
