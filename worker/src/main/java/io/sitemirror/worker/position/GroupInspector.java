@@ -98,6 +98,9 @@ final class GroupInspector {
             if (topics.isUnread(position.partition.topic())
                     && position.getTranslationState() != TranslationState.PENDING
                     && position.getTranslationState() != TranslationState.REJECTED) {
+                if (topics.matchesBrokerSidePattern(position.partition.topic()) && isSeedRaised(position, summary)) {
+                    summary.setBelowLogStart(true);
+                }
                 continue;
             }
             // The rest of a deleted topic is as absent as a topic that was never copied.
@@ -144,6 +147,18 @@ final class GroupInspector {
                 .addAllMissingTopics(firstMissingPartitions.keySet())
                 .putAllFirstMissingPartitions(firstMissingPartitions)
                 .build();
+    }
+
+    /** A seed has the same state whether or not the log still starts at it. */
+    private boolean isSeedRaised(PositionState position, GroupSummary.Builder summary) {
+        Checkpoint seed = position.findCheckpoint(position.getSource());
+        return seed != null
+                && position.getTranslationState() == TranslationState.SEEDED
+                && scope.includesPartition(position.partition)
+                && resolveLookup(
+                        Optional.ofNullable(offsets.toLocal(position.partition, seed.position()))
+                                .map(local -> local.kind() == LocalPosition.Kind.RAISED),
+                        summary);
     }
 
     /** The pending positions of other groups do not count. */

@@ -60,7 +60,7 @@ final class SubscriptionInspector {
     }
 
     void describeMove(String target, GroupSummary.Builder summary) {
-        List<Pattern> patterns = compilePatterns();
+        List<Pattern> patterns = compilePatterns(expressions);
         for (String topic : currentTopics) {
             OriginPartition origin = scope.findExportedOrigin(new TopicPartition(topic, 0), target);
             if (origin == null) {
@@ -125,7 +125,7 @@ final class SubscriptionInspector {
         }
     }
 
-    private List<Pattern> compilePatterns() {
+    static List<Pattern> compilePatterns(Set<String> expressions) {
         try {
             return expressions.stream().map(Pattern::compile).toList();
         } catch (PatternSyntaxException e) {

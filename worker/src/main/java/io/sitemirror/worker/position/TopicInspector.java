@@ -7,21 +7,28 @@ import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Tells which of the topics in which a group has positions it reads, and which still exist. */
 final class TopicInspector {
     private final TopicCatalog catalog;
     private final Set<String> readTopics;
+    private final Set<String> expressions;
     private boolean subscribes;
 
     TopicInspector(TopicCatalog catalog, GroupState group) {
         this.catalog = catalog;
         readTopics = new HashSet<>(group.getTopicsToSeed());
+        expressions = new HashSet<>(group.getPatterns());
         subscribes = !readTopics.isEmpty();
         for (PositionState position : group.positions.values()) {
             for (CheckpointVersion version : position.getVersions()) {
-                subscribes |= version.details().patterns() != null;
+                List<String> patterns = version.details().patterns();
+                if (patterns != null) {
+                    subscribes = true;
+                    expressions.addAll(patterns);
+                }
                 if (version.kind() == CheckpointVersion.Kind.COMMIT
                         || (version.kind() == CheckpointVersion.Kind.SEED && !version.passive())) {
                     readTopics.add(position.partition.topic());
@@ -36,6 +43,10 @@ final class TopicInspector {
      */
     boolean isUnread(String topic) {
         return subscribes && !readTopics.contains(topic);
+    }
+
+    boolean matchesBrokerSidePattern(String topic) {
+        return SubscriptionInspector.compilePatterns(expressions).stream().anyMatch(pattern -> pattern.matches(topic));
     }
 
     /** Returns 0 if the origin no longer exports the local topic {@code name}, or if this site lacks it. */

@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.FailoverRun;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code failover} against the workers' servers while topics come and go, or other sites are involved. */
@@ -154,6 +156,33 @@ class FailoverEvidenceTest extends PositionScenario {
         mesh.advanceSeconds(20);
 
         assertThat(runFailover(east, null).state()).isEqualTo(State.STATEFUL_STREAMS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({".*orders.*, WOULD_SKIP", ".*orders, READY"})
+    void raisedSeedOfAnUnreadTopicIsASkipIfTheBrokerSidePatternMatches(String pattern, State expected) {
+        SimulatedGroupMembers.Member member = new SimulatedGroupMembers.Member(READER, "member", pattern);
+        north.coordinator.members.subscribe(member, List.of("orders", "east.orders", "harbor.orders"));
+        SimulatedMesh.SITE_NAMES.forEach(origin -> north.commitPosition(READER, origin, 400));
+        mesh.advanceSeconds(3);
+        north.coordinator.members.removeMember(member);
+        mesh.advanceSeconds(10);
+        east.startOffset = 25;
+        createDeadLetterTopic(List.of(north, east));
+
+        assertThat(runFailover(east, null).state()).isEqualTo(expected);
+    }
+
+    /** The reader's pattern, which the brokers do not see, is {@code .*orders.*}. */
+    @Test
+    void raisedSeedOfAClientSidePatternIsASkip() {
+        runReader(north, 400);
+        east.startOffset = 25;
+        createDeadLetterTopic(List.of(north, east));
+        State state = runFailover(east, null).state();
+
+        KnownBug.expectFailure(
+                "raised-seed-passes-failover", "READY", () -> assertThat(state).isEqualTo(State.WOULD_SKIP));
     }
 
     @Test
