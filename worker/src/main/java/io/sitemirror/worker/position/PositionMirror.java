@@ -54,6 +54,8 @@ final class PositionMirror {
     /** One position that cannot be translated delays readiness no longer than this. It keeps raising the age. */
     private static final long MAX_READINESS_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
+    private record StatusSnapshot(List<CheckpointStatus> entries, long nanoTime) {}
+
     private static final class Source {
         final SiteImporter importer;
         final ImportDelayMonitor delayMonitor = new ImportDelayMonitor();
@@ -92,7 +94,7 @@ final class PositionMirror {
     private long tickNanos;
     private boolean catalogLoaded;
     private boolean shardsEnabled;
-    private volatile List<CheckpointStatus> status = List.of();
+    private volatile StatusSnapshot status = new StatusSnapshot(List.of(), 0);
     private volatile boolean positionsBehind;
 
     PositionMirror(
@@ -160,9 +162,13 @@ final class PositionMirror {
         refreshInterval = Collections.min(List.of(retention.dividedBy(3), MAX_REFRESH_INTERVAL));
     }
 
-    /** Returns one entry per other site. Thread-safe. */
+    /** Returns one entry per other site. The ages also rise while this scheduler is stalled. Thread-safe. */
     List<CheckpointStatus> getStatus() {
-        return status;
+        StatusSnapshot snapshot = status;
+        long elapsedMs = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - snapshot.nanoTime());
+        return snapshot.entries().stream()
+                .map(entry -> entry.withAge(entry.ageMs() + elapsedMs))
+                .toList();
     }
 
     /** Thread-safe. */
@@ -243,9 +249,12 @@ final class PositionMirror {
         }
         exports.forEach(ExportSession::sendUpdateIfDue);
 
-        status = sources.entrySet().stream()
-                .map(entry -> updateStatus(entry.getKey(), entry.getValue(), assignedShards))
-                .toList();
+        long statusNanos = scheduler.getNanoTime();
+        status = new StatusSnapshot(
+                sources.entrySet().stream()
+                        .map(entry -> updateStatus(entry.getKey(), entry.getValue(), assignedShards))
+                        .toList(),
+                statusNanos);
         positionsBehind = checkImportDelays(assignedShards);
     }
 

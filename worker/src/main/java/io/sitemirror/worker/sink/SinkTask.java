@@ -57,6 +57,7 @@ final class SinkTask {
     private final List<Cancellable> subscriptions;
     private volatile List<FlowStatus> status = List.of();
     private volatile @Nullable SiteAssignment statusAssignment;
+    private volatile long statusNanos;
     private @Nullable SiteAssignment reconciledAssignment;
     private @Nullable Long takeoverStartNanos;
     private Predicate<RemoteTopic> isHeld = copy -> false;
@@ -83,11 +84,16 @@ final class SinkTask {
 
     /** Returns the flows as of the last maintenance. After a later rebalance, their catch-up counts as just changed. Thread-safe. */
     List<FlowStatus> getStatus() {
+        SiteAssignment assignment = statusAssignment;
+        long stalledMs =
+                (context.scheduler().getNanoTime() - statusNanos) / 1_000_000 - 2 * MAINTENANCE_INTERVAL.toMillis();
+        List<FlowStatus> flows = stalledMs > 0
+                ? status.stream().map(flow -> flow.withStall(stalledMs)).toList()
+                : status;
         return Objects.equals(
-                        statusAssignment,
-                        context.membership().getAssignments().get().get(site))
-                ? status
-                : status.stream().map(FlowStatus::withChangedCatchUp).toList();
+                        assignment, context.membership().getAssignments().get().get(site))
+                ? flows
+                : flows.stream().map(FlowStatus::withChangedCatchUp).toList();
     }
 
     void deferCopyingWhile(BooleanSupplier condition) {
@@ -207,6 +213,7 @@ final class SinkTask {
                 .map(origin -> summarizeFlow(origin, nowNanos))
                 .toList();
         statusAssignment = reconciledAssignment;
+        statusNanos = nowNanos;
     }
 
     private void logCompletedTakeover(long nowNanos) {

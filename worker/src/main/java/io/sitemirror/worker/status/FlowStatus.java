@@ -46,6 +46,15 @@ public record FlowStatus(
                 new CatchUpStatus(catchUp.laggingPartitionCount(), 0, catchUp.joiningPartitionCount()));
     }
 
+    /** Returns this status after its update has been overdue for {@code stalledMs}. */
+    public FlowStatus withStall(long stalledMs) {
+        return createCopy(
+                Long.MAX_VALUE,
+                lagMs + stalledMs,
+                initialCopyPending,
+                new CatchUpStatus(catchUp.laggingPartitionCount(), 0, catchUp.joiningPartitionCount()));
+    }
+
     private FlowStatus createCopy(long newBacklogAgeMs, long newLagMs, boolean copyPending, CatchUpStatus newCatchUp) {
         return new FlowStatus(
                 origin,

@@ -15,17 +15,13 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
     /** The time from reading an age to a consumer's first fetch, in which a running lookup or commit completes. */
     private static final Duration START_DELAY = Duration.ofSeconds(1);
 
-    /** Workers update their status at this interval, so an age can be that old itself. */
-    private static final long STATUS_INTERVAL_MS = 100;
-
     /** An inactive group's offsets reflect each commit that is older than the age, unless a problem names the group. */
     void checkAges() {
         long nowNanos = mesh.simulation.getNanoTime();
         for (CopyingSite target : mesh.sites) {
             if (isAgeApplicable(target)) {
                 Map<String, Long> agesMs = target.getReportedStatus().stream()
-                        .collect(Collectors.toMap(
-                                CheckpointStatus::source, status -> status.ageMs() + STATUS_INTERVAL_MS, Math::max));
+                        .collect(Collectors.toMap(CheckpointStatus::source, status -> status.ageMs(), Math::max));
                 mesh.simulation.schedule(START_DELAY, () -> {
                     if (isAgeApplicable(target)) {
                         agesMs.forEach((source, ageMs) ->
