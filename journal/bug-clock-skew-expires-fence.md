@@ -1,7 +1,13 @@
-# A worker's slow clock lets its fence expire
+# A worker's slow clock let its fence expire
 
-Open; no fix was attempted. Found by reading the documents, and shown in the simulated cluster. Workers whose clocks are behind the brokers' by about `producer.id.expiration.ms`, a day by default,
-take old timestamps for recent. The broker then expires the new owner's producer state, and accepts a former owner's [delayed batch](bug-delayed-batch-outlasts-fence.md).
+**Found by** reading the documents, and shown in the simulated cluster.
 
-The fence's marker has the broker's time, so the sink could judge timestamps by it. `LogBatch` does not carry that timestamp.
-`OpenSinkBugsTest.rejectsADelayedBatchIfTheWorkersClocksAreTwoDaysBehind` is expected to fail.
+**Symptom.** With the workers' clocks two days behind, a former owner's [delayed batch](bug-delayed-batch-outlasts-fence.md) was appended again.
+
+**Cause.** The sink judged timestamps by its own clock, so it wrote old ones with the primary ID. The broker judges by its clock, and expired that producer's state with the fence.
+
+**Fix.** Each marker has its broker's time. A worker adds the largest lead that it has seen to its own clock, before its first batch. A clock that is ahead only sends more batches through a backfill ID.
+
+**Test.** `ExpirationTest.rejectsADelayedBatchIfTheWorkersClocksAreTwoDaysBehind`
+
+**Cost and limits.** After a clock is corrected, the lead stays until the worker restarts. A step after the last marker is noticed only at the next one.

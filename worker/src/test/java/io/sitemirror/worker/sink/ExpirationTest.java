@@ -156,6 +156,26 @@ class ExpirationTest extends SinkScenario {
         }
     }
 
+    @Test
+    void rejectsADelayedBatchIfTheWorkersClocksAreTwoDaysBehind() {
+        fixture.workerClockOffset = Duration.ofDays(-2);
+        long timestamp = fixture.simulation.getCurrentTimeMillis() + fixture.workerClockOffset.toMillis();
+        SinkFixture.Worker formerOwner = fixture.startOwner();
+        fixture.advanceMillis(1_000);
+        Runnable deliverBatch = fixture.cluster.delayNextProduceRequest();
+        origin.appendRecord(0, timestamp, 10);
+        fixture.advanceMillis(500);
+        formerOwner.process().pause();
+        fixture.startOwner();
+        copyRecords(0);
+        fixture.cluster.expireProducers();
+
+        deliverBatch.run();
+        fixture.advanceMillis(1_000);
+
+        fixture.assertCopiesComplete();
+    }
+
     private void setIdleTimeout(long idleTimeoutMs) {
         fixture.cluster.setMaxBatchDelay(
                 BrokerTimeouts.fromConfigs(Map.of(BrokerTimeouts.IDLE_TIMEOUT_KEY, idleTimeoutMs))

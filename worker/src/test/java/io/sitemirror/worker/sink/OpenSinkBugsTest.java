@@ -10,7 +10,6 @@ import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.SimulatedLog;
-import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicIdPartition;
@@ -42,26 +41,6 @@ class OpenSinkBugsTest extends SinkScenario {
         fixture.advanceMillis(2_000);
 
         expectDuplicates("batch-in-replaced-log");
-    }
-
-    @Test
-    void rejectsADelayedBatchIfTheWorkersClocksAreTwoDaysBehind() {
-        fixture.workerClockOffset = Duration.ofDays(-2);
-        long timestamp = fixture.simulation.getCurrentTimeMillis() + fixture.workerClockOffset.toMillis();
-        SinkFixture.Worker formerOwner = fixture.startOwner();
-        fixture.advanceMillis(1_000);
-        Runnable deliverBatch = fixture.cluster.delayNextProduceRequest();
-        origin.appendRecord(0, timestamp, 10);
-        fixture.advanceMillis(500);
-        formerOwner.process().pause();
-        fixture.startOwner();
-        copyRecords(0);
-        fixture.cluster.expireProducers();
-
-        deliverBatch.run();
-        fixture.advanceMillis(1_000);
-
-        expectDuplicates("clock-skew-expires-fence");
     }
 
     @Test

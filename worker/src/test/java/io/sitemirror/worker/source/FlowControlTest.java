@@ -227,7 +227,7 @@ class FlowControlTest {
             return batch;
         }
         return new LogBatch(
-                batch.baseOffset(), batch.lastOffset(), 0, -1, (short) -1, -1, batch.kind(), "zstd", 1000, () -> {
+                batch.baseOffset(), batch.lastOffset(), 0, -1, (short) -1, -1, batch.kind(), "zstd", 1000, 0, () -> {
                     RecordIterator records = batch.records().get();
                     maxOpenBatchCount = Math.max(maxOpenBatchCount, ++openBatchCount);
                     return new RecordIterator() {
@@ -276,7 +276,17 @@ class FlowControlTest {
     private LogChunk interceptChunk(LogChunk chunk) {
         fetchedBytes += (long) chunk.batches().size() * RECORD_SIZE;
         LogBatch invalidBatch = new LogBatch(
-                invalidOffset, invalidOffset, 0, -1, (short) -1, -1, LogBatch.Kind.NON_TRANSACTIONAL, "gzip", 1, () -> {
+                invalidOffset,
+                invalidOffset,
+                0,
+                -1,
+                (short) -1,
+                -1,
+                LogBatch.Kind.NON_TRANSACTIONAL,
+                "gzip",
+                1,
+                0,
+                () -> {
                     throw new InvalidRecordException("Injected");
                 });
         chunk.batches().replaceAll(batch -> batch.baseOffset() == invalidOffset ? invalidBatch : compressBatch(batch));

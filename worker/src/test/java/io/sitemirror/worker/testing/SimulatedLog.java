@@ -319,6 +319,7 @@ public final class SimulatedLog {
                 batch.kind(),
                 batch.codec(),
                 batch.size(),
+                batch.maxTimestamp(),
                 () -> RecordIterator.of(records));
     }
 
@@ -423,6 +424,7 @@ public final class SimulatedLog {
                 kind,
                 codec,
                 size,
+                records.stream().mapToLong(LogRecord::timestamp).max().orElse(clock.getCurrentTimeMillis()),
                 () -> RecordIterator.of(records));
     }
 

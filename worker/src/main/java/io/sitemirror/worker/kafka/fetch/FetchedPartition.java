@@ -130,6 +130,7 @@ final class FetchedPartition {
                 kind,
                 batch.compressionType().name,
                 batch.sizeInBytes(),
+                batch.maxTimestamp(),
                 records));
     }
 

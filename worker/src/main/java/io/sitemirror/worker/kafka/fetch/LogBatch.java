@@ -14,6 +14,7 @@ import java.util.function.Supplier;
  * @param baseSequence -1 for a marker, or if the producer was not idempotent
  * @param codec name of the compression type, such as {@code none} or {@code lz4}
  * @param size stored size in bytes
+ * @param maxTimestamp for a marker, the broker's time at its append
  * @param records opens an iterator over the records; a marker has none
  */
 public record LogBatch(
@@ -26,6 +27,7 @@ public record LogBatch(
         Kind kind,
         String codec,
         int size,
+        long maxTimestamp,
         Supplier<RecordIterator> records) {
     private static final int MAX_DECODED_SIZE = 64 << 20;
 
@@ -54,7 +56,17 @@ public record LogBatch(
     /** Returns this batch without the first of its records, which must be decodable. */
     public LogBatch skipFirstRecord() {
         return new LogBatch(
-                baseOffset, lastOffset, leaderEpoch, producerId, producerEpoch, baseSequence, kind, codec, size, () -> {
+                baseOffset,
+                lastOffset,
+                leaderEpoch,
+                producerId,
+                producerEpoch,
+                baseSequence,
+                kind,
+                codec,
+                size,
+                maxTimestamp,
+                () -> {
                     RecordIterator iterator = records.get();
                     iterator.readNext();
                     return iterator;

@@ -31,6 +31,7 @@ public final class FenceContext {
     private @Nullable MarkerWriter claimWriter;
     private Set<ProducerSession> claimSessions = Set.of();
     private long claimWriterNanos;
+    private long brokerClockLeadMs;
     private long idRenewalIntervalNanos = MAX_ID_RENEWAL_INTERVAL.toNanos();
 
     public FenceContext(
@@ -45,6 +46,16 @@ public final class FenceContext {
         this.reader = reader;
         this.syncs = syncs;
         limiter = new TransactionLimiter(scheduler);
+    }
+
+    /** Notes that a broker's clock has reached {@code timestampMs}. */
+    void recordBrokerTime(long timestampMs) {
+        brokerClockLeadMs = Math.max(brokerClockLeadMs, timestampMs - scheduler.getCurrentTimeMillis());
+    }
+
+    /** Returns this worker's time, or the brokers' if that is later. Too late a time only makes more timestamps old. */
+    long getBrokerTimeMs() {
+        return scheduler.getCurrentTimeMillis() + brokerClockLeadMs;
     }
 
     long getIdRenewalIntervalNanos() {

@@ -366,7 +366,7 @@ public final class FencedLog implements AppendListener {
 
     /** Returns the age of the largest timestamp among the log and {@code records}. */
     private long getNewestEntryAgeNanos(PendingRecords records) {
-        long recordAgeMs = scheduler.getCurrentTimeMillis() - records.getMaxTimestamp();
+        long recordAgeMs = scope.context().getBrokerTimeMs() - records.getMaxTimestamp();
         return Math.min(
                 scheduler.getNanoTime() - newestEntryNanos, TimeUnit.MILLISECONDS.toNanos(Math.max(0, recordAgeMs)));
     }
@@ -479,6 +479,6 @@ public final class FencedLog implements AppendListener {
 
     private boolean isRecent(long timestamp) {
         return timestamp
-                > scheduler.getCurrentTimeMillis() - getMaxTimestampAge().toMillis();
+                > scope.context().getBrokerTimeMs() - getMaxTimestampAge().toMillis();
     }
 }

@@ -52,6 +52,7 @@ abstract class LogScan implements LogListener, Cancellable {
                 abort("was fenced by producer epoch " + batch.producerEpoch());
             } else {
                 if (batch.isMarker()) {
+                    scope.context().recordBrokerTime(batch.maxTimestamp());
                     removeMissingMarker(batch);
                 } else if (batch.kind() == LogBatch.Kind.TRANSACTIONAL) {
                     transactionalProducerIds.add(batch.producerId());
