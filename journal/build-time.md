@@ -123,3 +123,9 @@ test's timeout, and `DemoIT` failed in one of them (14.5 s).
 On two other such machines, the short demo's maximum age was 14.5, 10.9 and 12.5 s with `a305af5`, and 9.7 and 17.5 s with `a0effeb`'s workers.
 On two pinned cores of two larger machines, a longer head start for the import gave 6.8 and 18.7 s, and the budget of 48 connections 7.7 and 14.7 s.
 The machine decided the result, not the build. The check was not loosened.
+
+The 2-minute timeout was probably `OutageFailoverIT`: at `5e3f8e6` it waited 2 minutes for a position of 60 that appeared only by a race, and `be66497` corrected
+the expectation to 90 afterwards. This is inferred from the history, not reproduced.
+
+With `5406b58`, one short demo on two shared cores, at a load average of about 50 on 32 vCPUs, passed with 7.5 s. North's workers had their assignment 3 s after
+its broker had started, and their data shards 3.5 s later. The failure was not reproduced, and nothing was changed for it.
