@@ -62,6 +62,14 @@ public interface PartitionRecorder {
     /** Records that retention deleted the origin's records up to {@code nextPosition} before they were copied. */
     void recordLoss(OriginPosition nextPosition);
 
+    /**
+     * Returns whether the next append should wait, because the last divergence or loss is not stored yet. The headers of
+     * later records may not show it to a successor.
+     */
+    default boolean isGapUnstored() {
+        return false;
+    }
+
     /** Stores what has been recorded, and releases the recorder. */
     void close();
 }

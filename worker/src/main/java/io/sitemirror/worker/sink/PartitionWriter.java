@@ -437,6 +437,11 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             state = State.BUSY;
             current.log().verifyLog();
         } else if (queue.advanceToRecords(current.recorder())) {
+            if (current.recorder().isGapUnstored()) {
+                // The maintenance continues an idle partition.
+                state = State.IDLE;
+                return;
+            }
             reportDeletedTail();
             state = State.SCHEDULED;
             appendScheduler.scheduleAppend(this::appendBatch, appender.getLeaderId(), queue.getSize());

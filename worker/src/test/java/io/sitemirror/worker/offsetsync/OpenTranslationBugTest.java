@@ -83,6 +83,20 @@ class OpenTranslationBugTest extends SyncScenario {
         expectOffset("unseen-lost-tail", translateCommit(ORIGIN, commit).offset(), 100);
     }
 
+    @Test
+    void divergenceSurvivesAPowerLossOfTheSyncs() {
+        long durableEndOffset = site.getSyncLog().getEndOffset();
+        recorder.recordStart(createPosition(104));
+        site.copyRecord(recorder, new OriginHeader(origin.getTopicId(), 1, 112));
+        site.advanceSeconds(1);
+        sink.process.kill();
+        site.getSyncLog().truncate(durableEndOffset);
+        takeOver();
+        ConvertedCommit commit = new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 113), true, List.of());
+
+        expectOffset("gap-lost-in-crash", translateCommit(COPY, commit).offset(), 5);
+    }
+
     private static void expectOffset(String slug, long offset, long expectedOffset) {
         KnownBug.expectFailure(
                 slug,

@@ -2,12 +2,16 @@ package io.sitemirror.worker.offsetsync;
 
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Test;
 
 class OriginGapTranslationTest extends SyncScenario {
@@ -27,6 +31,17 @@ class OriginGapTranslationTest extends SyncScenario {
         assertThat(translate(newPosition, new OriginGap(createPosition(500), newStart)))
                 .isEqualTo(new LocalPosition(14, Kind.EXACT));
         assertThat(convertCommit(COPY, 14, -1).gaps()).containsExactly(new OriginGap(createPosition(110), newStart));
+    }
+
+    @Test
+    void lossJustBeforeARecreationIsNotTakenForRead() {
+        copyHistory(newStart, 0);
+
+        assertThat(translate(
+                        newPosition,
+                        new OriginGap(createPosition(110), newStart),
+                        new OriginGap(createPosition(104), createPosition(110))))
+                .isEqualTo(new LocalPosition(5, Kind.BEFORE_GAP));
     }
 
     @Test
@@ -89,6 +104,32 @@ class OriginGapTranslationTest extends SyncScenario {
                 .isEqualTo(new LocalPosition(8, Kind.BEFORE_GAP));
         assertThat(translate(createPosition(205), new OriginGap(createPosition(120), createPosition(202))))
                 .isEqualTo(new LocalPosition(11, Kind.BEFORE_GAP));
+    }
+
+    @Test
+    void takeoverKeepsTheGapsThatWereStoredWithAnOutdatedLeaderEpoch() {
+        copy.electLeader();
+        recorder.recordStart(createPosition(104));
+        copyRecordInFormerEpoch(112);
+        recorder.recordLoss(createPosition(200));
+        copyRecordInFormerEpoch(200);
+        site.advanceSeconds(1);
+        sink.process.kill();
+
+        takeOver();
+
+        assertThat(convertCommit(COPY, 13, -1).gaps())
+                .extracting(gap -> gap.start().offset(), gap -> gap.end().offset())
+                .containsExactly(tuple(110L, 104L), tuple(113L, 200L));
+    }
+
+    private void copyRecordInFormerEpoch(long originOffset) {
+        Header[] headers = {
+            new RecordHeader(OriginHeader.KEY, new OriginHeader(origin.getTopicId(), 1, originOffset).encode())
+        };
+        long offset = copy.appendRecords(site.sinkProducer, List.of(new LogRecord(0, 0, null, null, headers)));
+        recorder.recordAppend(offset, 1, originOffset);
+        recorder.recordCopyEnd(offset + 1, 0);
     }
 
     private void copyHistory(OriginPosition start, int leaderEpoch) {

@@ -46,6 +46,9 @@ final class TranslationSimulation {
     /** The points of divergence that the sink recorded. */
     private final List<OriginGap> divergences = new ArrayList<>();
 
+    /** Those that a power loss may have removed from the syncs, or whose wait timed out. */
+    private final Set<OriginGap> losableDivergences = new HashSet<>();
+
     private final Set<Integer> supersededNumbers = new HashSet<>();
     /** The origin entry at each copy offset, including those that compaction or retention removed. */
     private final NavigableMap<Long, OriginHeader> copiedEntries = new TreeMap<>();
@@ -169,6 +172,7 @@ final class TranslationSimulation {
     }
 
     private void losePower() {
+        losableDivergences.addAll(divergences);
         site.getSyncLog().truncate(site.getSyncLog().getEndOffset() - random.nextInt(5));
         sinkWorker.process.kill();
         sinkWorker = site.startWorker();
@@ -223,10 +227,25 @@ final class TranslationSimulation {
         for (LogBatch batch : origin.getBatches(recorder.getResumePosition().offset(), maxCount)) {
             OriginHeader entry = OriginHistory.getCoordinates(origin, batch);
             if (!batch.readRecords().isEmpty()) {
+                if (!awaitStoredGap()) {
+                    return;
+                }
                 copiedEntries.put(site.copyRecord(recorder, entry), entry);
             }
             recorder.recordProgress(entry.getNextPosition());
         }
+    }
+
+    /** Waits as the sink does, and returns whether the recorder is still open. */
+    private boolean awaitStoredGap() {
+        long startMs = site.scheduler.getCurrentTimeMillis();
+        while (recorder != null && recorder.isGapUnstored()) {
+            site.scheduler.advanceTime(Duration.ofMillis(100));
+        }
+        if (site.scheduler.getCurrentTimeMillis() - startMs > 14_000) {
+            losableDivergences.addAll(divergences);
+        }
+        return recorder != null;
     }
 
     private void addLocalQuery(TopicPartition partition) {
@@ -300,7 +319,7 @@ final class TranslationSimulation {
         // A documented limit: these records are skipped if the syncs lost their point of divergence.
         List<OriginPosition> segmentStarts =
                 map.segments().stream().map(Segment::start).toList();
-        for (OriginGap divergence : divergences) {
+        for (OriginGap divergence : losableDivergences) {
             if (!segmentStarts.contains(divergence.end())) {
                 copiedEntries.values().stream()
                         .filter(entry -> entry.isBefore(divergence.start())

@@ -35,6 +35,12 @@ class TranslationSimulationTest {
         new TranslationSimulation(seed).run();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {2063, 28722})
+    void skipsNoRecordOfAGapThatWasReorderedOrReplayed(long seed) {
+        new TranslationSimulation(seed).run();
+    }
+
     @Test
     void detectsSkipsWithoutLeaderEpochValidation() {
         assertThat(LongStream.range(0, 50).mapToObj(seed -> {

@@ -206,6 +206,7 @@ public final class MapRecovery implements Cancellable {
                 builder.skipTo(copyOffset);
             }
             unknownOffset = Long.MAX_VALUE;
+            builder.restoreGaps(storedMap, copyOffset, header);
             builder.replayRecord(copyOffset, header);
         }
 

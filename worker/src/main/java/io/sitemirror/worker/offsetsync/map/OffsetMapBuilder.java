@@ -111,6 +111,38 @@ public final class OffsetMapBuilder {
                 && header.leaderEpoch() >= originEndLeaderEpoch;
     }
 
+    /** Adds the gaps that {@code storedMap} has directly before the next replayed record, whose header may not show them. */
+    public void restoreGaps(OffsetMap storedMap, long copyOffset, OriginHeader header) {
+        if (segments.isEmpty()) {
+            return;
+        }
+        for (Segment segment : storedMap.segments()) {
+            if (copyEndOffset <= segment.copyOffset()
+                    && segment.copyOffset() <= copyOffset
+                    && startsSegment(header, segment)) {
+                startSegment(segment.start());
+            }
+        }
+        for (RetentionLoss loss : storedMap.losses()) {
+            OriginPosition end = loss.gap().end();
+            if (copyEndOffset <= loss.copyOffset()
+                    && loss.copyOffset() <= copyOffset
+                    && !losses.contains(loss)
+                    && (!end.topicId().equals(header.topicId()) || end.offset() <= header.offset())) {
+                addLoss(loss);
+            }
+        }
+    }
+
+    /** After a truncation of the copy, the offset of a stored segment can lie within another one. */
+    private boolean startsSegment(OriginHeader header, Segment stored) {
+        return !segments.contains(stored)
+                && header.topicId().equals(stored.start().topicId())
+                && header.offset() >= stored.start().offset()
+                && originEndOffset <= stored.previousEnd().offset()
+                && (!continuesSegment(header) || header.leaderEpoch() > originEndLeaderEpoch);
+    }
+
     /** Adds a record read from the copy, and starts a segment if its header does not continue the current one. */
     public void replayRecord(long copyOffset, OriginHeader header) {
         if (!continuesSegment(header)) {

@@ -40,11 +40,15 @@ public final class GapSearch {
         for (OriginGap gap : gaps) {
             if (gap.start().topicId().equals(gap.end().topicId())) {
                 gapSearch.searchGap(gap, readEnds);
+                readEnds.add(gap.start());
             } else if (gap.end().offset() > 0) {
                 gapSearch.searchGap(new OriginGap(getTopicStart(gap.end().topicId()), gap.end()), readEnds);
             }
-            readEnds.add(gap.start());
         }
+        // A topic's end follows all of its other gaps, even one that has the same copy offset and is listed later.
+        gaps.stream()
+                .filter(gap -> !gap.start().topicId().equals(gap.end().topicId()))
+                .forEach(gap -> readEnds.add(gap.start()));
         readEnds.add(position);
         for (int index = 0; index < segmentCount; index++) {
             gapSearch.firstOffset = Math.min(gapSearch.firstOffset, gapSearch.findUnreachedRecord(index, readEnds));

@@ -40,6 +40,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchingSyncRecorder implements SyncRecorder {
     static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(10);
+
+    /** Covers a broker's failover. A longer wait at the origin's log start could lose more records. */
+    private static final Duration GAP_STORE_TIMEOUT = Duration.ofSeconds(15);
+
     private final Scheduler scheduler;
     private final LogReader reader;
     private final SyncStore store;
@@ -249,6 +253,11 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         private boolean provisional = true;
         private @Nullable RangeArchiver archiver;
 
+        /** The version of the snapshot with the last gap, until the index has it. */
+        private @Nullable SyncVersion gapVersion;
+
+        private long gapNanos;
+
         OpenPartition(Takeover takeover, OffsetMapBuilder builder) {
             this.takeover = takeover;
             this.shard = takeover.shard;
@@ -313,9 +322,13 @@ public final class BatchingSyncRecorder implements SyncRecorder {
 
         @Override
         public void recordStart(OriginPosition position) {
-            if (!position.equals(builder.getOriginEnd())) {
+            OriginPosition end = builder.getOriginEnd();
+            if (!position.equals(end)) {
                 builder.startSegment(position);
-                writeSnapshot();
+                OffsetMap map = writeSnapshot();
+                if (end != null && end.topicId().equals(position.topicId())) {
+                    awaitGap(map);
+                }
             }
         }
 
@@ -353,8 +366,23 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         @Override
         public void recordLoss(OriginPosition nextPosition) {
             if (builder.advanceOriginEnd(nextPosition, true)) {
-                writeSnapshot();
+                awaitGap(writeSnapshot());
             }
+        }
+
+        @Override
+        public boolean isGapUnstored() {
+            if (gapVersion != null
+                    && (!gapVersion.isAfter(store.getIndex().getMap(copy).getVersion())
+                            || scheduler.getNanoTime() - gapNanos > GAP_STORE_TIMEOUT.toNanos())) {
+                gapVersion = null;
+            }
+            return gapVersion != null;
+        }
+
+        private void awaitGap(OffsetMap snapshot) {
+            gapNanos = gapVersion == null ? scheduler.getNanoTime() : gapNanos;
+            gapVersion = snapshot.getVersion();
         }
 
         @Override

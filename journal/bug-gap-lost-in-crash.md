@@ -1,0 +1,21 @@
+# A crash or a replay removed a gap from the offset map
+
+**Found by** `TranslationSimulationTest`, whose oracle exempted it.
+
+**Symptom.** Positions passed records of a lost tail or a retention loss that the group had not read: one to four records in 31 of 20,000 seeds.
+
+**Causes and fixes.** Removing the exemption showed three.
+
+| Cause | Fix |
+|---|---|
+| The sink appended before the gap was stored, and crashed. The headers showed only an offset jump. | It waits until its index has the snapshot, for at most 15 s. |
+| A replay of headers after a leader change or truncation of the copy dropped the stored gaps of that part. | `OffsetMapBuilder.restoreGaps` keeps those that fit the next record. |
+| A loss and a recreation at one copy offset were listed in the wrong order, so the loss counted as read. | `GapSearch` applies a topic's end after its other gaps. |
+
+**Tests.** `StoredGapTest`, `OriginGapTranslationTest`, `TranslationSimulationTest`. The simulated sink now waits as the real one does. The exemption covers only divergences before a power loss
+or a timed-out wait; 50,000 seeds passed with it.
+
+**Cost.** Copying a partition pauses for up to 0.5 s at each divergence or loss, or 15 s while its sync partition is unavailable.
+
+**Open.** A power loss that removes the snapshot and keeps the later records leaves no local trace of the gap.
+`OpenTranslationBugTest.divergenceSurvivesAPowerLossOfTheSyncs` is expected to fail.
