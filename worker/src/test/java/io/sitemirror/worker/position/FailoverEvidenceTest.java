@@ -185,6 +185,19 @@ class FailoverEvidenceTest extends PositionScenario {
                 "raised-seed-passes-failover", "READY", () -> assertThat(state).isEqualTo(State.WOULD_SKIP));
     }
 
+    /** The reader has the documented pattern, and stops before its next metadata refresh shows Harbor's topic. */
+    @Test
+    void consumerThatStoppedBeforeItSawAnotherOriginWouldSkipNothing() {
+        north.joinGroup(READER, List.of("north", "east"));
+        List.of("north", "east").forEach(origin -> north.commitPosition(READER, origin, 400));
+        mesh.advanceSeconds(3);
+        north.leaveGroup(READER);
+        State state = runFailover(east, null).state();
+
+        KnownBug.expectFailure(
+                "exact-move-refused", "WOULD_SKIP", () -> assertThat(state).isNotEqualTo(State.WOULD_SKIP));
+    }
+
     @Test
     void groupOfAnExcludedTopicIsActiveAtItsSource() {
         north.joinGroup(READER, List.of(ORIGIN));
