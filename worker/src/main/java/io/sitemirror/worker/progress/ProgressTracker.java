@@ -134,7 +134,8 @@ final class ProgressTracker {
                     ownerships.entrySet().stream()
                             .filter(entry -> entry.getValue().firstCopy())
                             .map(entry -> entry.getKey().remoteSite())
-                            .collect(Collectors.toSet()));
+                            .collect(Collectors.toSet()),
+                    assignment.generation());
             for (String remoteSite : assignment.sinkOwners().keySet()) {
                 for (Kind kind : List.of(Kind.RECORDS, Kind.POSITIONS)) {
                     for (int shard = 0; shard < getOwners(kind, remoteSite).size(); shard++) {

@@ -37,7 +37,7 @@ public final class SiteAggregator {
             List<LinkBudget> budgets,
             List<SiteStatus.Worker> workers,
             List<WorkerReport> reports) {
-        SiteAggregator aggregator = new SiteAggregator(reports, workers.size());
+        SiteAggregator aggregator = new SiteAggregator(selectCurrentReports(reports), workers.size());
         Map<String, Integer> problemCounts = new TreeMap<>();
         reports.forEach(report ->
                 report.problemCounts().forEach((kind, count) -> problemCounts.merge(kind, count, Integer::sum)));
@@ -53,6 +53,22 @@ public final class SiteAggregator {
                         .flatMap(report -> report.problems().stream())
                         .distinct()
                         .toList());
+    }
+
+    /** A worker with an earlier assignment, as after a pause, reports shards that others own now. */
+    private static List<WorkerReport> selectCurrentReports(List<WorkerReport> reports) {
+        int generation = reports.stream()
+                .map(report -> report.current().storedAges())
+                .filter(Objects::nonNull)
+                .mapToInt(StoredAges::generation)
+                .max()
+                .orElse(0);
+        return reports.stream()
+                .filter(report -> {
+                    StoredAges ages = report.current().storedAges();
+                    return ages == null || ages.generation() == 0 || ages.generation() == generation;
+                })
+                .toList();
     }
 
     private SiteStatus.Flow aggregateFlow(String origin) {

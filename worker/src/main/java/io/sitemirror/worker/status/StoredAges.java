@@ -10,12 +10,14 @@ import java.util.Set;
  * index. A shard without a stored time has {@link Long#MAX_VALUE}.
  *
  * @param firstCopyOrigins the sites of which the worker has a copy that may never have been complete
+ * @param generation that of the worker's assignment
  */
 public record StoredAges(
         Map<String, Map<Integer, Long>> recordsMs,
         Map<String, Map<Integer, Long>> positionsMs,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> firstCopyOrigins) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> firstCopyOrigins,
+        int generation) {
     public StoredAges(Map<String, Map<Integer, Long>> recordsMs, Map<String, Map<Integer, Long>> positionsMs) {
-        this(recordsMs, positionsMs, Set.of());
+        this(recordsMs, positionsMs, Set.of(), 0);
     }
 }

@@ -25,6 +25,7 @@ import io.sitemirror.worker.topic.admin.InternalTopics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
@@ -96,6 +97,6 @@ class ProgressLogIT {
                 List.of(new CheckpointStatus("north", 1, 0, 0, 0, ageMs, caughtUp)),
                 List.of(),
                 List.of(),
-                new StoredAges(Map.of(), Map.of()));
+                new StoredAges(Map.of(), Map.of(), Set.of(), 1));
     }
 }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -105,6 +106,33 @@ class TakeoverStatusTest {
         storedOverrides.putAll(tracker.getCompleteTimes());
         tracker = new ProgressTracker("harbor", membership, this::getStoredTime);
         assertThat(getStatus(filling).flows().get(0).hasKnownLag()).isTrue();
+    }
+
+    @Test
+    void partitionsOfAWorkerWithAnEarlierAssignmentAreNotCountedTwice() {
+        assignShards(SELF, SELF);
+        WorkerSample resumed = tracker.adjustSample(createSample(List.of(CURRENT_FLOW)), NOW_MS);
+        Membership successor = new StaticMembership("harbor", OTHER);
+        List<WorkerInfo> owners = List.of(OTHER, OTHER);
+        successor
+                .getAssignments()
+                .set(Map.of(
+                        "harbor",
+                        new SiteAssignment(
+                                "harbor", 2, List.of(OTHER), OTHER, owners, Map.of("north", owners), owners)));
+        WorkerSample current = new ProgressTracker("harbor", successor, this::getStoredTime)
+                .adjustSample(createSample(List.of(CURRENT_FLOW)), NOW_MS);
+
+        SiteStatus status = SiteAggregator.aggregate(
+                "harbor",
+                List.of("north"),
+                List.of(),
+                List.of(new SiteStatus.Worker("a:1", true, true), new SiteStatus.Worker("b:1", false, true)),
+                Stream.of(resumed, current)
+                        .map(sample -> new WorkerReport(sample, sample, Map.of(), List.of(), Map.of()))
+                        .toList());
+
+        assertThat(status.flows().get(0).partitionCount()).isEqualTo(CURRENT_FLOW.partitionCount());
     }
 
     private @Nullable Long getStoredTime(ProgressKey key) {
