@@ -15,7 +15,7 @@
 A seed after it does too. That site also adopts a translation whose source has retired it. The first commit of a group or topic after a removal sets a stored flag in the other removed positions, until they are seeded.
 
 **A bug of that fix.** An independent review ran a trial at a cut-off site and deleted it there. The retirement carried the trial's position to the real group's site, which skipped 700 records.
-A retirement with a new lineage now raises no offset, and a site whose group has committed during the cut adopts its own. That site cannot tell this from a group that ran on there, moved, and was deleted
+A retirement with a new lineage now changes no offset, and a site whose group has committed during the cut adopts its own. That site cannot tell this from a group that ran on there, moved, and was deleted
 for a replay that has not committed yet. Such a deletion is undone.
 
 **Rejected on paper.** Retiring every commit that a retired one has reached: the expiry of a trial run would retire the real group. Superseding runs that the site does not know: a site

@@ -15,6 +15,9 @@ They may hide a rewind, so the remaining one counted as a rewind, and pulled bac
 It now marks the version if it was the only active site and in contact with all. The site that runs the group continues that lineage if the commit has reached the checkpoint on which it
 started, because nothing between them is then unread. Tests: `compactedCommitsOfAFormerSiteAreNoRewind` and `compactedCommitBelowTheLastExportedOneIsARewind`.
 
+The first version did not check whose translation the run had started on, and lost a rewind in two simulated histories (`compactedCommitIsARewindIfTheGroupContinuedAThirdSitesOffset`).
+That source is not stored, so after a takeover the commit counts as a rewind again.
+
 **Cost.** One history leaves no trace: the source's workers are down, the group progresses at another site, and is then rewound at the source and passes its last exported commit, all before one compaction.
 That rewind is lost.
 

@@ -4,7 +4,8 @@
 
 **Cause.** A coordinator's failover while the shard has no owner looks like a site's restart, so the members were presumed dead. Any late checkpoint then replaced an idle partition's offset.
 
-**Fix.** They are presumed dead only if a new run has begun at another site, or one continues the local run.
+**Fix.** They are presumed dead only if a new run has begun at another site, or one continues the local run. An independent review found that this protected a member that died before its first commit, so any advance
+also counts while the group has no commit at the site (`memberThatDiedBeforeItsFirstCommitDoesNotBlockAReturningSite`).
 
 **Test.** `CommitClassificationTest.coordinatorFailoverWithoutWorkersReplacesNoOffsetOfAMember`
 

@@ -12,7 +12,7 @@ returns the result if it differs, and the source applies it to the returned one 
 
 A site may also have exported nothing that it can get back: the group had only started on a translation. The simulation showed two results once its exemption for state loss was removed.
 The running group adopted that offset with an empty lineage, which was a false conflict. And its commits lacked the translated rewind. Such a translation now waits for the first import,
-and takes the lineage of the checkpoint that translates to exactly its offset. The first version missed that a takeover's markers move a translation at a copy's end.
+and takes the lineage of the checkpoint that translates to exactly its offset. The first version missed that a takeover's markers move a translation at a copy's end. A replayed rewind is also no longer undone by the first checkpoint of a site that has not heard of it.
 
 | Rejected on paper | Reason |
 |---|---|
@@ -21,7 +21,7 @@ and takes the lineage of the checkpoint that translates to exactly its offset. T
 | A new run takes the returned start ID | It hides the conflict with a consumer that starts at `latest` in a rebuilt site |
 | A restored origin takes the returned offset | An offline backup reuses leader epochs, so the offset can pass new records |
 
-**Tests.** `StateLossTest`; 12 of its 15 cases were seen to fail before.
+**Tests.** `StateLossTest`; 13 of its 16 cases were seen to fail before.
 
 **What remains.** A consumer that commits at a restored site before the return continues from the restored offset, even if a lost rewind was below it.
 If a site's commits are compacted too and the group has moved on, the last one looks like an independent start, and is reported as a conflict.

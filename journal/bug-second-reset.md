@@ -9,3 +9,6 @@
 **Test.** `GroupLifecycleTest.everyResetAtTheFormerSiteIsFollowed`
 
 **Cost.** None known.
+
+**Two more instances.** An independent review found that the reset itself still counted once, so a later seek at that site was a conflict. The simulation found that a second reset within 7 s was taken
+for a running consumer's advance. The tests are `CommitClassificationTest.resetAndALaterSeekAtOneSiteAreNoConflict` and `correctionOfAResetWithinSecondsIsARewind`.

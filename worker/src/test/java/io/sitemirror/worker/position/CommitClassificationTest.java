@@ -105,7 +105,8 @@ class CommitClassificationTest extends CommitScenario {
     void coordinatorFailoverWithoutWorkersReplacesNoOffsetOfAMember() {
         north.joinGroup(GROUP, List.of(ORIGIN));
         mesh.advanceSeconds(2);
-        east.joinGroup(GROUP, List.of(ORIGIN));
+        east.joinGroup(GROUP, ORIGINS);
+        east.commitPosition(GROUP, "east", 7);
         mesh.advanceSeconds(12);
         east.killWorkers();
         east.coordinator.getLog(GroupRecord.TOPIC, GROUP).electLeader();
@@ -116,6 +117,62 @@ class CommitClassificationTest extends CommitScenario {
         mesh.advanceSeconds(10);
 
         assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(100);
+    }
+
+    @Test
+    void memberThatDiedBeforeItsFirstCommitDoesNotBlockAReturningSite() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(12);
+        east.stopSite();
+        commitAndWait(north, 900);
+        mesh.advanceSeconds(10);
+
+        east.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertPositions(900, 900, 900);
+    }
+
+    @Test
+    void resetAndALaterSeekAtOneSiteAreNoConflict() {
+        runConsumer(east, ORIGIN, 500);
+        commitWithoutLeaderEpoch(north, 300);
+        runConsumer(east, ORIGIN, 800);
+
+        runConsumer(north, ORIGIN, 600);
+
+        assertPositions(600, 600, 600);
+    }
+
+    @Test
+    void correctionOfAResetWithinSecondsIsARewind() {
+        runConsumer(north, ORIGIN, 200);
+        commitWithoutLeaderEpoch(east, 300);
+        harbor.commitPosition(GROUP, ORIGIN, 900);
+
+        commitWithoutLeaderEpoch(east, 400);
+        mesh.advanceSeconds(10);
+
+        assertPositions(400, 400, 400);
+    }
+
+    @Test
+    void compactedCommitIsARewindIfTheGroupContinuedAThirdSitesOffset() {
+        mesh.advanceSeconds(62);
+        commitAndWait(north, 130);
+        north.killWorkers();
+        commitAndWait(harbor, 500);
+        north.commitPosition(GROUP, ORIGIN, 20);
+        north.commitPosition(GROUP, ORIGIN, 150);
+        commitAndWait(east, 900);
+        north.commitPosition("billing-1", ORIGIN, 1);
+        north.coordinator.compactLog(GROUP);
+        mesh.advanceSeconds(10);
+
+        north.restoreWorkers();
+        mesh.advanceSeconds(15);
+
+        assertPositions(150, 150, 150);
     }
 
     /** North has exported 130 when its workers stop. */

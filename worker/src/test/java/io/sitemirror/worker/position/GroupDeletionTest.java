@@ -93,15 +93,18 @@ class GroupDeletionTest extends CommitScenario {
         assertPositions(position, position, position);
     }
 
-    @Test
-    void deletedTrialRunAtACutOffSiteAdvancesNoOtherSite() {
+    @ParameterizedTest
+    @ValueSource(longs = {110, 900})
+    void deletedTrialRunAtACutOffSiteMovesNoOffsetAfterATakeover(long trialPosition) {
         mesh.isolateSite(harbor);
-        runConsumer(harbor, ORIGIN, 900);
+        runConsumer(harbor, ORIGIN, trialPosition);
         deleteGroup(harbor);
+        runConsumer(north, ORIGIN, 150);
+        restartWorkers(north);
 
         mesh.restoreAll();
         mesh.advanceSeconds(15);
-        assertPositions(100, 100, -1);
+        assertPositions(150, 150, -1);
 
         runConsumer(north, ORIGIN, 200);
         assertPositions(200, 200, 200);

@@ -155,6 +155,18 @@ class StateLossTest extends CommitScenario {
     }
 
     @Test
+    void translatedRewindSurvivesTheLossOfTheStateWhileItsSourceIsUnreachable() {
+        mesh.cutLink(north, east);
+        commitAndWait(east, 20);
+        mesh.cutLink(east, harbor);
+
+        deleteState(harbor, false);
+        mesh.advanceSeconds(5);
+
+        assertPositions(100, 20, 20);
+    }
+
+    @Test
     void takeoverAfterACopysDeletionLowersNoOtherSite() {
         commitAndBackUp(east, 200);
         commitAndWait(east, 900);

@@ -45,7 +45,8 @@ final class ActiveSiteTracker {
         if (previous == null || newRun || !previous.position().equals(checkpoint.position())) {
             setLastActiveSite(position.group, false);
         }
-        if (newRun) {
+        // Without a local commit, an advance cannot be a late one of the run that the local members continue.
+        if (newRun || (!position.group.hasMovedAway() && position.isSubscribed() && !position.group.hasOwnCommit())) {
             position.group.markMovedAway();
         }
     }

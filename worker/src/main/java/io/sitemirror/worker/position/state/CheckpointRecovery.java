@@ -107,6 +107,7 @@ public final class CheckpointRecovery {
             }
         }
         if (finished) {
+            position.clearRewindCheckpointLoss();
             unconfirmedOffsets.remove(position);
         }
     }
@@ -131,7 +132,7 @@ public final class CheckpointRecovery {
                 || !previous.version().lineage().equals(lineage)
                 || !received.isAtOrAfter(previous)
                 || !position.hasOwnCommit()
-                || position.hasOutdatedCheckpoints()) {
+                || !position.getRunSource().equals(received.getSite())) {
             return;
         }
         CheckpointVersion own = position.findVersion(state.getScope().site());

@@ -64,13 +64,15 @@ public final class CommitApplier {
                 && commit.offset() != position.getCommittedOffset();
         // The group's consumers commit leader epochs or subscribe, so that this commit is not theirs.
         boolean explicitReset = resemblesReset
-                && (history.hasLeaderEpoch() || (!history.isRunningAt(timestampMs) && wasCommittedByMember(position)));
+                && (history.hasLeaderEpoch()
+                        || ((!history.isRunningAt(timestampMs) || history.followsTranslation())
+                                && wasCommittedByMember(position)));
         boolean reset = explicitReset
                 || (resemblesReset && !history.isRunningAt(timestampMs) && mayBeBehindOtherSite(position));
+        boolean disregarded = recordHistory(position, commit, timestampMs, timeMs) && !explicitReset;
         if (explicitReset) {
             history.clearDisregardedTranslations();
         }
-        boolean disregarded = recordHistory(position, commit, timestampMs, timeMs);
         if (commit.offset() == position.getCommittedOffset() && !isRepetitionExported(position, commit)) {
             if (historyChanged || isActivityStored(position)) {
                 state.requestStore(position);

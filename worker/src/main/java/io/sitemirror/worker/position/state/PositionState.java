@@ -140,6 +140,9 @@ public final class PositionState {
     /** The site of the current checkpoint, or empty. */
     private String source = "";
 
+    /** The source of the translation on which the local run started, or empty if that is unknown. */
+    private String runSource = "";
+
     /** The sites in an unresolved conflict. */
     private List<String> conflictSites = List.of();
 
@@ -258,6 +261,10 @@ public final class PositionState {
 
     public String getSource() {
         return source;
+    }
+
+    String getRunSource() {
+        return runSource;
     }
 
     public List<String> getConflictSites() {
@@ -482,6 +489,9 @@ public final class PositionState {
         if (rewind || earlierUnconvertedCommit == null) {
             earlierUnconvertedCommit = rewind ? null : unconvertedCommit;
         }
+        if (imported) {
+            runSource = checkpointsOutdated ? "" : source;
+        }
         commitPossiblyForeign = false;
         unconvertedCommit = commit;
         lineage = commit.version().lineage();
@@ -517,6 +527,7 @@ public final class PositionState {
         rewindCheckpointLost |= unstoredRewind;
         refreshDue = false;
         overlap = null;
+        runSource = "";
         discardUnconvertedCommits();
     }
 
@@ -527,9 +538,8 @@ public final class PositionState {
         checkpointsOutdated = false;
     }
 
-    void putRemoteCheckpoint(Checkpoint checkpoint) {
+    void clearRewindCheckpointLoss() {
         rewindCheckpointLost = false;
-        putCheckpoint(checkpoint);
     }
 
     void putLocalCheckpoint(Checkpoint checkpoint) {

@@ -565,7 +565,11 @@ public final class ShardState {
                             scope.groups().maxOverlap().toMillis(),
                             nowMs);
         }
-        position.putRemoteCheckpoint(checkpoint);
+        // A site's first checkpoint after the loss may predate the rewind.
+        if (previous != null || position.lacksRewind(version.lineage()) || !recovery.isUnconfirmed(position)) {
+            position.clearRewindCheckpointLoss();
+        }
+        position.putCheckpoint(checkpoint);
         if (!version.site().equals(scope.site())) {
             activeSites.recordRemoteChange(position, previous, checkpoint);
             recovery.continueCompactedRun(position, previous, checkpoint);
