@@ -22,6 +22,7 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry.Site;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 
 /** Converts catalog entries to and from the values of the catalog topic. */
@@ -62,6 +63,7 @@ final class CatalogCodec {
         } else if (entry instanceof ImportedAcl acl) {
             message.getImportedAclBuilder()
                     .setOriginSite(acl.originSite())
+                    .addAllOtherSites(acl.otherSites())
                     .setRule(TopicCodec.encodeAcl(acl.binding()));
         } else if (entry instanceof RequiredBatchSize size) {
             message.getRequiredBatchSizeBuilder().setName(size.name()).setSizeInBytes(size.sizeInBytes());
@@ -126,7 +128,8 @@ final class CatalogCodec {
             case IMPORTED_ACL ->
                 new ImportedAcl(
                         message.getImportedAcl().getOriginSite(),
-                        TopicCodec.decodeAcl(message.getImportedAcl().getRule()));
+                        TopicCodec.decodeAcl(message.getImportedAcl().getRule()),
+                        Set.copyOf(message.getImportedAcl().getOtherSitesList()));
             case REQUIRED_BATCH_SIZE ->
                 new RequiredBatchSize(
                         message.getRequiredBatchSize().getName(),

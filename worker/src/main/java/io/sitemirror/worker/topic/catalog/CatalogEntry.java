@@ -7,6 +7,7 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCodec;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 
@@ -105,8 +106,12 @@ public sealed interface CatalogEntry {
         }
     }
 
-    /** Marks an ACL as created by the workers. It precedes the ACL's creation and outlives its deletion. */
-    record ImportedAcl(String originSite, AclBinding binding) implements CatalogEntry {
+    /** Marks an ACL as created by the workers. It precedes the ACL's creation and outlives its deletion. {@code otherSites} also have it. */
+    record ImportedAcl(String originSite, AclBinding binding, Set<String> otherSites) implements CatalogEntry {
+        public ImportedAcl(String originSite, AclBinding binding) {
+            this(originSite, binding, Set.of());
+        }
+
         @Override
         public String getKey() {
             return KEY_PREFIX + "acl/"

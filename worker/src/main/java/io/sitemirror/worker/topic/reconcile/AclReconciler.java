@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,7 +17,6 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.resource.ResourceType;
 
 /**
  * Imports the other sites' read ACLs. The catalog marks each imported ACL, which is never exported and is deleted when
@@ -47,10 +45,8 @@ final class AclReconciler {
         }
         Map<AclBinding, ImportedAcl> importedAcls = context.store().getState().getEntries(ImportedAcl.class).stream()
                 .collect(Collectors.toMap(ImportedAcl::binding, entry -> entry));
-        Map<AclBinding, ImportedAcl> expectedAcls = new HashMap<>();
-        new TreeMap<>(exports)
-                .forEach((site, siteExports) -> selectImported(site, siteExports, importedAcls.keySet())
-                        .forEach(acl -> expectedAcls.putIfAbsent(acl, new ImportedAcl(site, acl))));
+        Map<AclBinding, ImportedAcl> expectedAcls = findExpectedAcls(exports, importedAcls);
+
         expectedAcls.keySet().removeIf(acl -> existingAcls.contains(acl) && !importedAcls.containsKey(acl));
         List<ImportedAcl> revokedAcls = importedAcls.values().stream()
                 .filter(entry -> !expectedAcls.containsKey(entry.binding()) && isRevocable(entry, exports))
@@ -75,6 +71,34 @@ final class AclReconciler {
                 .filter(AclMapping::isExported)
                 .filter(acl -> !importedAcls.containsKey(acl))
                 .collect(Collectors.toSet()));
+    }
+
+    private Map<AclBinding, ImportedAcl> findExpectedAcls(
+            Map<String, SiteExports> exports, Map<AclBinding, ImportedAcl> importedAcls) {
+        Map<AclBinding, TreeSet<String>> sitesByAcl = new HashMap<>();
+        exports.forEach((site, siteExports) -> selectImported(site, siteExports, importedAcls.keySet())
+                .forEach(acl -> sitesByAcl
+                        .computeIfAbsent(acl, unused -> new TreeSet<>())
+                        .add(site)));
+        Map<AclBinding, ImportedAcl> expectedAcls = new HashMap<>();
+        sitesByAcl.forEach((acl, sites) -> {
+            String originSite = sites.first();
+            ImportedAcl stored = importedAcls.get(acl);
+            if (stored != null) {
+                Stream.concat(Stream.of(stored.originSite()), stored.otherSites().stream())
+                        .filter(site -> mayStillHaveAcl(site, exports))
+                        .forEach(sites::add);
+            }
+            sites.remove(originSite);
+            expectedAcls.put(acl, new ImportedAcl(originSite, acl, Set.copyOf(sites)));
+        });
+        return expectedAcls;
+    }
+
+    /** Returns whether {@code site} is configured, and has not sent a list that could show a deletion. */
+    private boolean mayStillHaveAcl(String site, Map<String, SiteExports> exports) {
+        return context.config().get().sites().containsKey(site)
+                && !exports.getOrDefault(site, SiteExports.EMPTY).aclsUnfiltered();
     }
 
     /** Applies all changes that restrict access before any that extends it. */
@@ -126,10 +150,9 @@ final class AclReconciler {
         if (!isDenial(entry.binding())) {
             return originExports.aclsListed();
         }
-        // A group has the same name at every site, so a site that has not answered may have the same denial.
+        // A group has the same name at every site, so several can have the same denial.
         return originExports.aclsUnfiltered()
-                && (entry.binding().pattern().resourceType() != ResourceType.GROUP
-                        || exports.keySet().containsAll(context.config().get().getOtherSites(context.site())));
+                && entry.otherSites().stream().noneMatch(site -> mayStillHaveAcl(site, exports));
     }
 
     private static boolean isDenial(AclBinding acl) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -46,7 +47,7 @@ class CatalogCodecTest {
                 new CatalogEntry.Copy(CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true)
                         .topic()
                         .withHistory(new CopyHistory(true, 2, 3, true))),
-                new CatalogEntry.ImportedAcl("north", ACL))) {
+                new CatalogEntry.ImportedAcl("north", ACL, Set.of("east")))) {
             assertThat(CatalogCodec.decodeEntry(CatalogCodec.encodeEntry(entry)))
                     .isEqualTo(entry);
             DecoderFuzzer.fuzzDecoder(

@@ -612,23 +612,23 @@ class TopicReconciliationIT {
     }
 
     @Test
-    void deletesAGroupDenialWhileAThirdSiteIsDark() {
-        AclBinding denial = createAcl(GROUP, "dark", "clerk", DENY, AclOperation.READ);
-        AclBinding marker = createAcl(GROUP, "applied", "clerk", ALLOW, AclOperation.READ);
-        harbor.exports.clear();
-        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(denial), true));
-        waitForAcls("User:clerk", denial);
+    void groupDenialWaitsOnlyForTheDarkSitesThatHadIt() {
+        AclBinding shared = createAcl(GROUP, "shared-denial", "clerk", DENY, AclOperation.READ);
+        AclBinding single = createAcl(GROUP, "single-denial", "clerk", DENY, AclOperation.READ);
+        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(shared, single), true));
+        harbor.exports.put("east", new SiteExports(Map.of(), Set.of(shared), true));
+        waitForAcls("User:clerk", shared, single);
+        harbor.exports.remove("east");
+        waitForAcls("User:clerk", shared, single);
 
-        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(marker), true));
-        harbor.runCyclesUntil(() -> assertThat(describeAcls("User:clerk")).contains(marker));
-        List<AclBinding> acls = describeAcls("User:clerk");
         harbor.exports.put("north", new SiteExports(Map.of(), Set.of(), true));
+        waitForAcls("User:clerk", shared);
+
         harbor.exports.put("east", new SiteExports(Map.of(), Set.of(), true));
         waitForAcls("User:clerk");
+        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
+                .noneMatch(entry -> entry.binding().equals(shared)));
         harbor.exports.remove("east");
-
-        expectFailure(
-                "acl-denial-removed", "ACLs", () -> assertThat(acls).as("ACLs").doesNotContain(denial));
     }
 
     @Test
