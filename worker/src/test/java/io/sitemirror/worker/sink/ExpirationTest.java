@@ -85,25 +85,25 @@ class ExpirationTest extends SinkScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"10800000, PT5S", "-1, PT5H"})
+    @CsvSource({"3600000, PT5S", "-1, PT1H"})
     void waitsForTheWholeIdleTimeoutAfterAnExpiredId(long idleTimeoutMs, Duration reportedExpiration) {
         fixture.cluster.setReportedIdExpiration(reportedExpiration);
         setIdleTimeout(idleTimeoutMs);
         Runnable deliverBatch = pauseWithBatchInFlight(fixture.startOwner(), OLD_TIMESTAMP);
         fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ZERO);
         fixture.startOwner();
-        fixture.simulation.advanceTime(Duration.ofHours(2));
+        fixture.simulation.advanceTime(Duration.ofMinutes(59));
         fixture.cluster.expireProducers();
 
         deliverBatch.run();
-        setIdleTimeout(600_000);
+
         fixture.simulation.advanceTime(Duration.ofMinutes(15));
 
         copyRecords(1);
     }
 
     @ParameterizedTest
-    @CsvSource({"PT1M, 600000, PT9M", "PT10M, -1, PT2H"})
+    @CsvSource({"PT1M, 600000, PT9M", "PT10M, -1, PT59M"})
     void rejectsDelayedBatchAfterTheOwnerThatFencedItWasReplaced(
             Duration producerExpiration, long idleTimeoutMs, Duration pause) {
         fixture.cluster.setProducerExpiration(producerExpiration);
@@ -174,6 +174,37 @@ class ExpirationTest extends SinkScenario {
         fixture.advanceMillis(1_000);
 
         fixture.assertCopiesComplete();
+    }
+
+    @Test
+    void continuesAfterAnExpiredIdIfConnectionsNeverTimeOut() {
+        setIdleTimeout(-1);
+        SinkFixture.Worker owner = fixture.startOwner();
+        copyRecords(1);
+        owner.process().kill();
+        fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ZERO);
+
+        fixture.startOwner();
+        fixture.advanceMillis(13_000);
+        origin.appendRecord(0, OLD_TIMESTAMP, 10);
+        fixture.advanceMillis(13_000);
+
+        fixture.assertCopiesComplete();
+    }
+
+    @Test
+    void rejectsABatchThatIsDelayedByHoursIfConnectionsNeverTimeOut() {
+        fixture.cluster.setProducerExpiration(Duration.ofMinutes(10));
+        setIdleTimeout(-1);
+        Runnable deliverBatch = pauseWithBatchInFlight(fixture.startOwner(), OLD_TIMESTAMP);
+        fixture.startOwner();
+        fixture.simulation.advanceTime(Duration.ofHours(2));
+        fixture.cluster.expireProducers();
+
+        deliverBatch.run();
+        fixture.advanceMillis(1_000);
+
+        expectFailure("delayed-batch-outlasts-fence", "copy of partition 0", fixture::assertCopiesComplete);
     }
 
     private void setIdleTimeout(long idleTimeoutMs) {

@@ -21,9 +21,8 @@ public record BrokerTimeouts(
     public static final String IDLE_TIMEOUT_KEY = "connections.max.idle.ms";
     public static final List<String> KEYS = List.of(PRODUCER_EXPIRATION_KEY, ID_EXPIRATION_KEY, IDLE_TIMEOUT_KEY);
 
-    /** A century, which still fits into a count of nanoseconds. */
-    private static final long UNLIMITED_IDLE_TIMEOUT_MS =
-            Duration.ofDays(36_500).toMillis();
+    /** A takeover can wait for this long. A longer wait would risk a loss by retention to avoid one duplicate batch. */
+    private static final long MAX_IDLE_TIMEOUT_MS = Duration.ofHours(1).toMillis();
 
     private static final long DEFAULT_IDLE_TIMEOUT_MS = 600_000;
     private static final long MAX_PRODUCER_EXPIRATION_MS = 86_400_000;
@@ -35,8 +34,7 @@ public record BrokerTimeouts(
     public static BrokerTimeouts fromConfigs(Map<String, Long> configs) {
         Long idExpirationMs = configs.get(ID_EXPIRATION_KEY);
         long idleTimeoutMs = configs.getOrDefault(IDLE_TIMEOUT_KEY, DEFAULT_IDLE_TIMEOUT_MS);
-        idleTimeoutMs =
-                idleTimeoutMs < 0 ? UNLIMITED_IDLE_TIMEOUT_MS : Math.min(idleTimeoutMs, UNLIMITED_IDLE_TIMEOUT_MS);
+        idleTimeoutMs = idleTimeoutMs < 0 ? MAX_IDLE_TIMEOUT_MS : Math.min(idleTimeoutMs, MAX_IDLE_TIMEOUT_MS);
         return new BrokerTimeouts(
                 Duration.ofMillis(Math.min(
                         configs.getOrDefault(PRODUCER_EXPIRATION_KEY, UNKNOWN_PRODUCER_EXPIRATION_MS),

@@ -221,7 +221,7 @@ public final class PartitionProblems {
         } else if (cause instanceof OffsetOutOfRangeException) {
             return "Save the records that the origin no longer has, and then delete the copy so that it is rebuilt.";
         } else if (cause instanceof InvalidPidMappingException) {
-            return "Set the brokers' transactional.id.expiration.ms to at least five times connections.max.idle.ms, which must not be negative, and grant the workers DescribeConfigs on the cluster.";
+            return "Set the brokers' transactional.id.expiration.ms to at least five times connections.max.idle.ms, and grant the workers DescribeConfigs on the cluster.";
         } else if (cause instanceof KafkaStorageException) {
             return "Free or replace the disk of the partition's leader.";
         } else if (cause instanceof ConcurrentTransactionsException) {
