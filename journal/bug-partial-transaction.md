@@ -3,4 +3,4 @@
 Open by design. Found by reading the documents. If a site goes dark, the copies of one transaction's partitions can end before and after it. The rest arrives when the site returns.
 
 Each partition is copied by itself, by different workers, and without transactions, so that no record is duplicated for `read_uncommitted` consumers.
-An origin's log does not name a transaction's other partitions either. `OpenSinkBugsTest.copiesHoldAllOrNoneOfATransaction` is expected to fail.
+An origin's log does not name a transaction's other partitions either. `OpenRecordBugsTest.copiesHoldAllOrNoneOfATransaction` is expected to fail.

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.produce.BrokerTimeouts;
@@ -134,7 +133,7 @@ class ExpirationTest extends SinkScenario {
         deliverBatch.run();
         fixture.advanceMillis(1_000);
 
-        expectFailure("delayed-batch-outlasts-fence", "copy of partition 0", fixture::assertCopiesComplete);
+        expectDuplicates("delayed-batch-outlasts-fence");
     }
 
     @ParameterizedTest
@@ -204,7 +203,7 @@ class ExpirationTest extends SinkScenario {
         deliverBatch.run();
         fixture.advanceMillis(1_000);
 
-        expectFailure("delayed-batch-outlasts-fence", "copy of partition 0", fixture::assertCopiesComplete);
+        expectDuplicates("delayed-batch-outlasts-fence");
     }
 
     private void setIdleTimeout(long idleTimeoutMs) {

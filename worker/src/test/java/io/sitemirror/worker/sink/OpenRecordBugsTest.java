@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink;
 import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -109,6 +110,39 @@ class OpenRecordBugsTest extends LinkedSinkScenario {
                 () -> assertThat(copy.getMaxTimestampUpTo(offset))
                         .as("largest timestamp")
                         .isZero());
+    }
+
+    @Test
+    void copiesHoldAllOrNoneOfATransaction() {
+        lane.createExportedTopic("orders", 2);
+        SinkFixture sink = new SinkFixture(lane.simulation, new Random(1), 2, 1);
+        RemoteTopic topic = new RemoteTopic(
+                lane.catalog.get().exportedTopics().get("orders"),
+                SinkFixture.COPY,
+                sink.getLog(0).getTopicId(),
+                2,
+                1_000,
+                true);
+        sink.catalog.set(new TopicCatalog(true, Map.of(), Map.of(topic.name(), topic), Map.of()));
+        sink.feedFactory = process -> lane.feed;
+        sink.startOwner();
+        sink.advanceMillis(2_000);
+        ProducerIdentity producer = new ProducerIdentity("application", 1, (short) 0);
+        for (int partition = 0; partition < 2; partition++) {
+            lane.getLog("orders", partition)
+                    .appendTransactionalRecords(producer, List.of(new LogRecord(0, 0, null, VALUE, new Header[0])));
+        }
+
+        // The site goes dark between the two markers of the commit.
+        lane.getLog("orders", 0).appendMarker(producer, true);
+        sink.advanceMillis(5_000);
+
+        expectFailure(
+                "partial-transaction",
+                "records of partition 0",
+                () -> assertThat(sink.getCopiedHeaders(0))
+                        .as("records of partition 0")
+                        .hasSameSizeAs(sink.getCopiedHeaders(1)));
     }
 
     private void copyFirstRecord(String cleanupPolicy) {

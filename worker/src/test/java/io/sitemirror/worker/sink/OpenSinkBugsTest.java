@@ -1,16 +1,12 @@
 package io.sitemirror.worker.sink;
 
 import static io.sitemirror.testing.KnownBug.expectFailure;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.testing.ForwardingLogReader;
-import io.sitemirror.worker.testing.SimulatedLog;
-import java.util.List;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicIdPartition;
 import org.junit.jupiter.api.Test;
@@ -74,29 +70,5 @@ class OpenSinkBugsTest extends SinkScenario {
                 "exception-ends-each-owner",
                 "injected fault",
                 () -> assertThatCode(() -> fixture.advanceMillis(3_000)).doesNotThrowAnyException());
-    }
-
-    /** The origin's feed delivers the committed records of a transaction per partition, without its boundaries. */
-    @Test
-    void copiesHoldAllOrNoneOfATransaction() {
-        SinkFixture.Worker owner = fixture.startOwner();
-        fixture.advanceMillis(1_000);
-        fixture.getLog(1).setHealth(SimulatedLog.Health.LEADERLESS);
-        fixture.appendToAllPartitions(1);
-        fixture.advanceMillis(1_000);
-        owner.process().kill();
-
-        expectFailure(
-                "partial-transaction",
-                "records of partition 0",
-                () -> assertThat(fixture.getCopiedHeaders(0))
-                        .as("records of partition 0")
-                        .hasSameSizeAs(fixture.getCopiedHeaders(1)));
-    }
-
-    private void expectDuplicates(String slug) {
-        List<OriginHeader> headers = fixture.getCopiedHeaders(0);
-        assertThat(headers).containsAll(fixture.getExpectedHeaders(0));
-        expectFailure(slug, "duplicate", () -> assertThat(headers).doesNotHaveDuplicates());
     }
 }

@@ -1,8 +1,11 @@
 package io.sitemirror.worker.sink;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.testing.TestConfigs;
+import java.util.List;
 import java.util.Random;
 
 /** A simulated sink that copies one topic with two partitions. */
@@ -27,5 +30,12 @@ abstract class SinkScenario {
             assertThat(problem.subject()).isEqualTo("north.orders-0");
             assertThat(problem.cause()).contains(expectedCause);
         });
+    }
+
+    /** Asserts that partition 0 lacks no record, and expects that it has one twice. */
+    void expectDuplicates(String slug) {
+        List<OriginHeader> headers = fixture.getCopiedHeaders(0);
+        assertThat(headers).containsAll(fixture.getExpectedHeaders(0));
+        expectFailure(slug, "duplicate", () -> assertThat(headers).doesNotHaveDuplicates());
     }
 }

@@ -301,6 +301,7 @@ class TopicReconciliationIT {
         waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
     }
 
+    /** Such a reader leaves no state at the brokers between its fetches, so the test needs no client for it. */
     @Test
     void keepsOldRecordsForAReaderWithoutAGroup() {
         String copy = createBoundedCopyWithOldRecord("assigned-repartition");
