@@ -11,15 +11,11 @@ A skip is worse than repeats, so this [stays open](bug-ambiguous-histories.md). 
 
 ## Compacted commits that no worker had read
 
-They may hide a rewind, so the remaining one counted as a rewind, and pulled back a group that had moved meanwhile. The source cannot decide this, because it exports commits before it stores them.
-It now marks the version if it was the only active site and in contact with all. The site that runs the group continues that lineage if the commit has reached the checkpoint on which it
-started, because nothing between them is then unread. Tests: `compactedCommitsOfAFormerSiteAreNoRewind` and `compactedCommitBelowTheLastExportedOneIsARewind`.
+They may hide a rewind, so the remaining one counts as a rewind, and pulls back a group that has moved meanwhile. The source cannot decide this, because it exports commits before it stores them.
 
-The first version did not check whose translation the run had started on, and lost a rewind in two simulated histories (`compactedCommitIsARewindIfTheGroupContinuedAThirdSitesOffset`).
-That source is not stored, so after a takeover the commit counts as a rewind again.
-
-**Cost.** One history leaves no trace: the source's workers are down, the group progresses at another site, and is then rewound at the source and passes its last exported commit, all before one compaction.
-That rewind is lost.
+**The attempted fix was undone.** The source marked the version if it had been the only active site and in contact with all. The site that ran the group continued that lineage if the commit had reached
+the checkpoint on which it had started. That loses a rewind which follows the other site's progress, and the simulation found two such histories in about 50,000 seeds. Requiring that the run
+had started on that site's translation removed neither. This [stays open](bug-ambiguous-histories.md); `compactedRewindIsKeptAlthoughItsReplayHasPassedTheLastExportedCommit` keeps the rewind.
 
 ## An overridden rewind in an idle partition of an `assign()` consumer
 

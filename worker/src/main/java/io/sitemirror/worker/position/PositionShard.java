@@ -55,9 +55,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     /** A site whose last complete import is older than this may be dark. */
     private static final long SILENCE_TIMEOUT_MS = 6_000;
 
-    /** Exceeds the interval of a connected site's idle updates. */
-    private static final long MAX_CONNECTED_SILENCE_MS = 3_000;
-
     private static final long EPOCH_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** Exceeds the usual time between two transactions. */
@@ -379,7 +376,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
 
     private void onStateLoaded(StoredShardProgress storedProgress, Set<Long> producerIds) {
         progress = storedProgress;
-        state.recovery.setStoredWhileConnected(progress.getConnected());
         if (progress.getSweepTimeMs() != 0) {
             sweep = new ExpirySweep(state, scheduler, progress.getSweepTimeMs());
         }
@@ -461,7 +457,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                 .setResumeOffset(reader.getResumeOffset())
                 .setTimeMs(scheduler.getCurrentTimeMillis())
                 .setSweepTimeMs(sweep.getStartTimeMs())
-                .setConnected(getMaxSilenceMs() <= MAX_CONNECTED_SILENCE_MS)
                 .setCheckpointsReturned(progress.getCheckpointsReturned() || hasImportedAllSites())
                 .build();
         return progress;

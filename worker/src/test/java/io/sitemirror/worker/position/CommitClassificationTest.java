@@ -88,20 +88,6 @@ class CommitClassificationTest extends CommitScenario {
     }
 
     @Test
-    void compactedCommitsOfAFormerSiteAreNoRewind() {
-        compactAfterMoveToEast(150);
-
-        assertPositions(900, 900, 900);
-    }
-
-    @Test
-    void compactedCommitBelowTheLastExportedOneIsARewind() {
-        compactAfterMoveToEast(120);
-
-        assertPositions(120, 120, 120);
-    }
-
-    @Test
     void coordinatorFailoverWithoutWorkersReplacesNoOffsetOfAMember() {
         north.joinGroup(GROUP, List.of(ORIGIN));
         mesh.advanceSeconds(2);
@@ -157,38 +143,14 @@ class CommitClassificationTest extends CommitScenario {
     }
 
     @Test
-    void compactedCommitIsARewindIfTheGroupContinuedAThirdSitesOffset() {
-        mesh.advanceSeconds(62);
-        commitAndWait(north, 130);
+    void compactedRewindIsKeptAlthoughItsReplayHasPassedTheLastExportedCommit() {
         north.killWorkers();
-        commitAndWait(harbor, 500);
+        commitAndWait(east, 900);
         north.commitPosition(GROUP, ORIGIN, 20);
         north.commitPosition(GROUP, ORIGIN, 150);
-        commitAndWait(east, 900);
-        north.commitPosition("billing-1", ORIGIN, 1);
-        north.coordinator.compactLog(GROUP);
-        mesh.advanceSeconds(10);
-
-        north.restoreWorkers();
-        mesh.advanceSeconds(15);
+        compactAndRestoreWorkers(north);
 
         assertPositions(150, 150, 150);
-    }
-
-    /** North has exported 130 when its workers stop. */
-    private void compactAfterMoveToEast(long lastPosition) {
-        mesh.advanceSeconds(62);
-        north.commitPosition(GROUP, ORIGIN, 130);
-        mesh.advanceSeconds(1);
-        north.killWorkers();
-        north.commitPosition(GROUP, ORIGIN, lastPosition - 5);
-        north.commitPosition(GROUP, ORIGIN, lastPosition);
-        commitAndWait(east, 900);
-        north.commitPosition("billing-1", ORIGIN, 1);
-        north.coordinator.compactLog(GROUP);
-        mesh.advanceSeconds(10);
-        north.restoreWorkers();
-        mesh.advanceSeconds(15);
     }
 
     private void moveToEast() {

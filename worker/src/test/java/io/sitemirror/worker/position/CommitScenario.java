@@ -37,4 +37,13 @@ abstract class CommitScenario extends PositionScenario {
         site.coordinator.resetOffset(GROUP, site.getPartition(ORIGIN), offset + site.getShift(ORIGIN));
         mesh.advanceSeconds(3);
     }
+
+    /** The last batch is never compacted, so another group of the same shard commits first. */
+    void compactAndRestoreWorkers(SimulatedSite site) {
+        site.commitPosition("billing-1", ORIGIN, 1);
+        site.coordinator.compactLog(GROUP);
+        mesh.advanceSeconds(10);
+        site.restoreWorkers();
+        mesh.advanceSeconds(15);
+    }
 }

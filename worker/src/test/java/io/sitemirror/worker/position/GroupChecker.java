@@ -23,7 +23,6 @@ final class GroupChecker {
 
     private final Map<OriginPartition, PartitionHistory> histories = new HashMap<>();
     private final Map<CopyingSite, Long> lastActiveNanos = new HashMap<>();
-    private final Map<CopyingSite, Long> lastCommitNanos = new HashMap<>();
 
     /** By log, the time up to which its records must be reflected in the group's offset. */
     private final Map<NumberedLog, Long> dueRecordsNanos = new HashMap<>();
@@ -57,13 +56,6 @@ final class GroupChecker {
 
     long getLastActiveNanos(CopyingSite site) {
         return lastActiveNanos.getOrDefault(site, 0L);
-    }
-
-    /** Returns whether {@code site} has a commit, and no later one of another site that changed an offset is due there. */
-    boolean mayBeLastActiveSite(CopyingSite site) {
-        Long commitNanos = lastCommitNanos.get(site);
-        return commitNanos != null
-                && histories.values().stream().noneMatch(history -> history.hasDueChangeAfter(site.name, commitNanos));
     }
 
     /** Returns how many records of {@code log} have been there long enough for a clamped position to follow them. */
@@ -106,7 +98,6 @@ final class GroupChecker {
         conflictPermitted |= replaced != knownCommit || (knownCommit < 0 && history.hasCommitOutside(site.name));
         history.addCommit(site.name, position, mesh.simulation.getNanoTime());
         lastActiveNanos.put(site, mesh.simulation.getNanoTime());
-        lastCommitNanos.put(site, mesh.simulation.getNanoTime());
         mesh.traceEvent(
                 "{}: {} {} {} record {} (offset {}, epoch {}, replaces offset {})",
                 site,

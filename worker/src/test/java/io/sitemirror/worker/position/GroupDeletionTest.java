@@ -176,6 +176,19 @@ class GroupDeletionTest extends CommitScenario {
     }
 
     @Test
+    void deletionOfOneTopicIncludesItsIdlePartitionsAfterAMove() {
+        commitTwoPartitions("east");
+        east.commitPosition(GROUP, "east", 600);
+        commitAndWait(east, 200);
+
+        removeOffsets(east, "east");
+        mesh.advanceSeconds(10);
+
+        assertThat(east.coordinator.fetchOffset(GROUP, getSecondPartition(east, "east")))
+                .isNull();
+    }
+
+    @Test
     void expiryOfOneIdlePartitionOfAnAssignGroupLowersNothing() {
         commitTwoPartitions("east");
 

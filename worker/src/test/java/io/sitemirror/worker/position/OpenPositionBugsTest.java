@@ -70,6 +70,28 @@ class OpenPositionBugsTest extends CommitScenario {
     }
 
     @Test
+    void compactedCommitsOfAFormerSiteAreNoRewind() {
+        north.killWorkers();
+        north.commitPosition(GROUP, ORIGIN, 140);
+        north.commitPosition(GROUP, ORIGIN, 150);
+        commitAndWait(east, 900);
+        compactAndRestoreWorkers(north);
+
+        expectPosition(AMBIGUOUS, east, 900, 150);
+    }
+
+    @Test
+    void deletedOffsetOfATopicThatAnAssignGroupHasNotCommittedSinceItsMoveStaysDeleted() {
+        east.commitPosition(GROUP, "east", 7);
+        mesh.advanceSeconds(10);
+
+        east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
+        mesh.advanceSeconds(5);
+
+        expectPosition(AMBIGUOUS, east, -1, 100);
+    }
+
+    @Test
     void shortOverlapOfTwoFirstStartsIsNoConflict() {
         mesh.isolateSite(north);
         north.commitPosition("other", ORIGIN, 10);

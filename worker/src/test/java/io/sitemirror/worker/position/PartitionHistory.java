@@ -130,19 +130,6 @@ final class PartitionHistory {
         history.dueCommitCounts.put(source, count);
     }
 
-    /** Returns whether a commit that another site made after {@code timeNanos}, at a new position, is due at {@code site}. */
-    boolean hasDueChangeAfter(String site, long timeNanos) {
-        return getSite(site).dueCommitCounts.entrySet().stream()
-                .filter(entry -> !entry.getKey().equals(site))
-                .anyMatch(entry -> sites.get(entry.getKey()).commits.stream()
-                                .limit(entry.getValue())
-                                .filter(commit -> commit.timeNanos() > timeNanos)
-                                .map(Commit::position)
-                                .distinct()
-                                .count()
-                        > 1);
-    }
-
     boolean hasCommitAt(String site) {
         return !getSite(site).commits.isEmpty();
     }

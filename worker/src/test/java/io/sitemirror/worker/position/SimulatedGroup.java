@@ -111,14 +111,10 @@ final class SimulatedGroup {
         }
     }
 
-    /**
-     * Removes the offsets at {@code site} that only workers have committed, as {@code offsets.retention.minutes} does.
-     * Where the group last ran, that would be a deletion, which is final.
-     */
+    /** Removes the offsets at {@code site} that only workers have committed, as {@code offsets.retention.minutes} does. */
     void expireTranslations(CopyingSite site) {
         site.getLogs().forEach((partition, log) -> {
             if (!isActive(site)
-                    && !checker.mayBeLastActiveSite(site)
                     && isCoordinatorAvailable(site)
                     && site.coordinator.isStable(name)
                     && !checker.getHistory(partition).hasCommitAt(site.name)) {

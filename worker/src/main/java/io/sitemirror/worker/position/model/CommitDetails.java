@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param gaps see {@link ConvertedCommit}
  * @param staleEpoch see {@link ConvertedCommit}; only the committing site uses it
  * @param foreign whether another replicator has probably made the commit, so that any site's own commit is better
- * @param compactedRun if this counts as a rewind only because unread commits were compacted, their run; otherwise 0
  * @param statefulStreams whether the committing site has state topics of the group, which other sites may not see
  */
 public record CommitDetails(
@@ -25,28 +24,20 @@ public record CommitDetails(
         @Nullable List<OriginGap> gaps,
         int staleEpoch,
         boolean foreign,
-        long compactedRun,
         boolean statefulStreams) {
     public static final CommitDetails UNKNOWN = new CommitDetails(null, true, null);
 
     public CommitDetails(@Nullable List<String> patterns, boolean exact, @Nullable List<OriginGap> gaps) {
-        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, 0, false);
+        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, false);
     }
 
     public CommitDetails withConversion(ConvertedCommit converted) {
         return new CommitDetails(
-                patterns,
-                converted.exact(),
-                converted.gaps(),
-                converted.staleEpoch(),
-                foreign,
-                compactedRun,
-                statefulStreams);
+                patterns, converted.exact(), converted.gaps(), converted.staleEpoch(), foreign, statefulStreams);
     }
 
-    public CommitDetails withCommitFacts(
-            @Nullable List<String> newPatterns, boolean isForeign, long newCompactedRun, boolean isStateful) {
-        return new CommitDetails(newPatterns, exact, gaps, staleEpoch, isForeign, newCompactedRun, isStateful);
+    public CommitDetails withCommitFacts(@Nullable List<String> newPatterns, boolean isForeign, boolean isStateful) {
+        return new CommitDetails(newPatterns, exact, gaps, staleEpoch, isForeign, isStateful);
     }
 
     static CommitDetails fromProto(CheckpointGeneration message) {
@@ -60,13 +51,12 @@ public record CommitDetails(
                         : null,
                 message.hasStaleEpoch() ? message.getStaleEpoch() : OriginPosition.UNKNOWN_EPOCH,
                 message.getForeign(),
-                message.getCompactedRun(),
                 message.getStatefulStreams());
     }
 
     void writeTo(CheckpointGeneration.Builder message) {
         message.setStatefulStreams(statefulStreams);
-        message.setInexact(!exact).setForeign(foreign).setCompactedRun(compactedRun);
+        message.setInexact(!exact).setForeign(foreign);
         if (staleEpoch >= 0) {
             message.setStaleEpoch(staleEpoch);
         }

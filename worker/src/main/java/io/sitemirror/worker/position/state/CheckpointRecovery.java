@@ -28,7 +28,6 @@ public final class CheckpointRecovery {
 
     private final ShardState state;
     private boolean firstImportFinished;
-    private boolean storedWhileConnected;
 
     CheckpointRecovery(ShardState state) {
         this.state = state;
@@ -109,41 +108,6 @@ public final class CheckpointRecovery {
         if (finished) {
             position.clearRewindCheckpointLoss();
             unconfirmedOffsets.remove(position);
-        }
-    }
-
-    public void setStoredWhileConnected(boolean connected) {
-        storedWhileConnected = connected;
-    }
-
-    /** Returns whether the loaded state had the current checkpoints of all sites when it was stored. */
-    boolean wasStoredWhileConnected() {
-        return storedWhileConnected;
-    }
-
-    /**
-     * Lets the local run continue {@code received} if that follows compacted commits and has reached {@code previous}, on
-     * which the run started. If those commits had a rewind, their site has then repeated all that this one has not read.
-     */
-    void continueCompactedRun(PositionState position, @Nullable Checkpoint previous, Checkpoint received) {
-        Lineage lineage = position.getLineage();
-        if (previous == null
-                || previous.version().getRun() != received.version().details().compactedRun()
-                || !previous.version().lineage().equals(lineage)
-                || !received.isAtOrAfter(previous)
-                || !position.hasOwnCommit()
-                || !position.getRunSource().equals(received.getSite())) {
-            return;
-        }
-        CheckpointVersion own = position.findVersion(state.getScope().site());
-        if (own != null && own.continuesRun(previous.version()) && !own.declaresConflict()) {
-            state.withholdExport(position);
-            CheckpointVersion version = CheckpointVersion.startRun(
-                    position.getVersions(),
-                    own.site(),
-                    received.version().lineage().join(own.lineage()),
-                    state.getCurrentTimeMillis());
-            state.exportCommittedOffset(position, state.internVersion(version.withDetails(own.details())));
         }
     }
 

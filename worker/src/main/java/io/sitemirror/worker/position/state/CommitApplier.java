@@ -99,14 +99,12 @@ public final class CommitApplier {
         List<String> patterns = position.group.getTopicsToSeed().contains(position.partition.topic())
                 ? position.group.getPatterns()
                 : Objects.requireNonNullElse(own, version).details().patterns();
-        long compactedRun =
-                absent && !reset && own != null && wasOnlyRun(position, own) ? own.getRun() : details.compactedRun();
         boolean stateful = !commit.metadata().isEmpty()
                 && state.getScope()
                         .streamsDetector()
                         .isStatefulApplication(position.group.name, Stream.of(commit.metadata()));
-        version = state.internVersion(version.withDetails(
-                details.withCommitFacts(patterns, foreign && resemblesReset, compactedRun, stateful)));
+        version = state.internVersion(
+                version.withDetails(details.withCommitFacts(patterns, foreign && resemblesReset, stateful)));
         if (position.getUnclamped() != null) {
             position.setClampedEndOffset(position.getUnclamped().offset());
         }
@@ -373,16 +371,6 @@ public final class CommitApplier {
                 || (commit.leaderEpoch() < 0
                         && !position.hasCheckpoints()
                         && scope.isInAdoptedPrefix(position.partition, commit.offset()));
-    }
-
-    /** Returns whether no other site can have passed {@code own} before the commits that compaction has removed. */
-    private boolean wasOnlyRun(PositionState position, CheckpointVersion own) {
-        return state.isReplaying()
-                && state.recovery.wasStoredWhileConnected()
-                && !position.isRemovalPending()
-                && position.getVersions().stream()
-                        .allMatch(version -> version.equals(own)
-                                == (version.kind() == CheckpointVersion.Kind.COMMIT && !version.passive()));
     }
 
     private static boolean wasCommittedByMember(PositionState position) {

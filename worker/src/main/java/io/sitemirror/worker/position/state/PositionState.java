@@ -140,9 +140,6 @@ public final class PositionState {
     /** The site of the current checkpoint, or empty. */
     private String source = "";
 
-    /** The source of the translation on which the local run started, or empty if that is unknown. */
-    private String runSource = "";
-
     /** The sites in an unresolved conflict. */
     private List<String> conflictSites = List.of();
 
@@ -261,10 +258,6 @@ public final class PositionState {
 
     public String getSource() {
         return source;
-    }
-
-    String getRunSource() {
-        return runSource;
     }
 
     public List<String> getConflictSites() {
@@ -489,9 +482,6 @@ public final class PositionState {
         if (rewind || earlierUnconvertedCommit == null) {
             earlierUnconvertedCommit = rewind ? null : unconvertedCommit;
         }
-        if (imported) {
-            runSource = checkpointsOutdated ? "" : source;
-        }
         commitPossiblyForeign = false;
         unconvertedCommit = commit;
         lineage = commit.version().lineage();
@@ -527,7 +517,6 @@ public final class PositionState {
         rewindCheckpointLost |= unstoredRewind;
         refreshDue = false;
         overlap = null;
-        runSource = "";
         discardUnconvertedCommits();
     }
 

@@ -426,11 +426,10 @@ public final class ShardState {
     public void applyRemoval(PositionState position) {
         position.group.clearFormerSubscription();
         recovery.discardTranslation(position);
-        position.setRemovalPending(position.isRemovalPending()
-                || position.hasOwnCommit()
-                || (position.isImported() && findFinalCheckpoint(position) != null)
-                || position.mergeVersions().winners().stream()
-                        .anyMatch(winner -> winner.site().equals(scope.site()) && !winner.passive()));
+        boolean own = position.hasOwnCommit() || isCurrentSource(position);
+        // Only the removals that follow show whether a translation has expired, or was deleted with its group.
+        position.setRemovalPending(
+                position.isRemovalPending() || own || (position.isImported() && findFinalCheckpoint(position) != null));
         if (!position.isRemovalPending()) {
             position.setLineage(null);
         }
@@ -439,8 +438,7 @@ public final class ShardState {
         position.clearConflictEvidence();
         setUnclamped(position, null);
         setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
-        if (position.isRemovalPending()
-                && !(position.hasCheckpoints() && scope.isCopyName(position.partition.topic()))) {
+        if (own && !(position.hasCheckpoints() && scope.isCopyName(position.partition.topic()))) {
             retireRemovedOffset(position);
         }
     }
@@ -476,13 +474,31 @@ public final class ShardState {
         position.setRemovalPending(false);
         position.setLineage(null);
         groupsToSeed.add(position.group);
-        Checkpoint last = findFinalCheckpoint(position);
+        boolean deleted = isCurrentSource(position) || position.isSeedDue() || isRemovedWithOwnCommits(position);
+        Checkpoint last = deleted ? findFinalCheckpoint(position) : null;
         if (last != null
                 && position.getCheckpoints().stream()
                         .anyMatch(other -> !other.getSite().equals(scope.site()))) {
             setLocalCheckpoint(position, createSupersedingCheckpoint(position, last));
         }
         retireLocalCheckpoint(position);
+    }
+
+    private boolean isCurrentSource(PositionState position) {
+        return position.mergeVersions().winners().stream()
+                .anyMatch(winner -> winner.site().equals(scope.site()) && !winner.passive());
+    }
+
+    /** Returns whether this site has lost all of its own commits of the group, or of the position's topic. */
+    private boolean isRemovedWithOwnCommits(PositionState removed) {
+        if (!removed.group.hasOwnCommit()) {
+            return true;
+        }
+        List<PositionState> positions = removed.group.positions.values().stream()
+                .filter(position -> position.partition.topic().equals(removed.partition.topic()))
+                .toList();
+        return positions.stream().noneMatch(PositionState::hasOwnCommit)
+                && positions.stream().anyMatch(position -> position.isRemoved() && isCurrentSource(position));
     }
 
     /** Returns the current commit if the group last ran at this site, otherwise null. */
@@ -572,7 +588,6 @@ public final class ShardState {
         position.putCheckpoint(checkpoint);
         if (!version.site().equals(scope.site())) {
             activeSites.recordRemoteChange(position, previous, checkpoint);
-            recovery.continueCompactedRun(position, previous, checkpoint);
         }
         markChanged(position);
     }
