@@ -436,6 +436,20 @@ class PositionPromisesTest {
     }
 
     @Test
+    void reportedMaximumIncludesTheAgeOfAnUnclampedValue() {
+        history.checker.enableUnclampedAge();
+        history.writeRecords(2);
+        history.appendRecords(EAST, 10, 11);
+        history.commitPosition(12);
+        history.observeOffset(EAST, COPY_START + 12);
+        history.observeOffset(HARBOR, COPY_START + 10);
+        history.nowMs += 7_000;
+        history.group.recordUnclampedOffset(HARBOR, history.partition, 12, history.nowMs);
+
+        assertThat(history.window.getMaxCheckpointAgeMs()).isEqualTo(7_000);
+    }
+
+    @Test
     void detectsARewindThatNeverArrives() {
         history.commitPosition(5);
         history.observeTranslations(5);
