@@ -9,4 +9,6 @@ also counts while the group has no commit at the site (`memberThatDiedBeforeItsF
 
 **Test.** `CommitClassificationTest.coordinatorFailoverWithoutWorkersReplacesNoOffsetOfAMember`
 
-**What remains.** A group that runs at two sites at once during such a failover. Dead members of a group that has not moved protect their offsets until their session expires.
+**What remains.** A group that runs at two sites at once during such a failover, and a live member whose group has not committed at its site yet. The log cannot tell that member
+from one that died before its first commit. It gets the group's furthest commit, so it skips nothing. `OpenPositionBugsTest` has that history.
+Dead members of a group that has not moved protect their offsets until their session expires.

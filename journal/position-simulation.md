@@ -78,8 +78,8 @@ shows that the first two can fail, and the third failed on an intermediate commi
 ## Known misses
 
 At e3f71b0, 24 of seeds 0 to 2,999 failed. The build first tolerated these kinds in 1 or 2% of its seeds, which could hide a new
-violation. It now lists the violations of its 1,000 seeds exactly: 191 (a stale leader epoch after a worker's restart), 475 (a low
-reported age) and 510 (a state partition's failover). `PositionSimulationTest.main` exempts none.
+violation. It now lists the violations of its 1,000 seeds exactly. Only 475 remains: a commit waits behind another site's pending rewind, and only the age of that
+other site is high. The former seeds 191 (a stale leader epoch) and 510 (a state partition's failover) have scripted tests. `PositionSimulationTest.main` exempts none.
 
 | Seeds | Miss |
 |---|---|
@@ -136,11 +136,16 @@ It was rejected, because the age would grow without bound while commits outpace 
 - A start within 10 s of a partition's creation may skip. So may a restart, at a site where the group has run, in a partition
   that is as old as the group's first commit and has no commit.
 - P5 is suspended while a site loses requests or markers or has no worker, and for reassignments less than 5 s apart.
-- A reported age must hold for a consumer that starts 1 s later, and is not judged before a worker's first import.
-- Losing the state topic's tail may cause repeats of earlier commits, and conflicts. Deleting a copy may lose its last commits.
+- A reported age must hold for a consumer that starts 1 s later, and is not judged for 5 s after a change of workers.
+- Losing the state topic's tail may cause a conflict if the site's commits were compacted too. Deleting a copy may lose its last commits.
 
 Not simulated: a rebuilt origin, unclean elections, compacted data topics, a consumer that runs while its copy is deleted,
 record timestamps ahead of the broker's clock, the record counts of `failover`, and the forwarding of its requests by a worker.
+
+## A seed differed between runs
+
+The histories of 17 of 1,000 seeds differed between four JVMs. The first suspect was the iteration order of immutable sets. A log of the stack at each random draw showed that
+they diverged at a sink's claim: its transactional ID ends in a random UUID, whose hash selected the simulated coordinator. The simulated brokers now ignore that suffix, and two runs of 1,000 seeds were equal.
 
 ## Wrong guesses
 

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -89,6 +90,23 @@ class OpenPositionBugsTest extends CommitScenario {
         mesh.advanceSeconds(5);
 
         expectPosition(AMBIGUOUS, east, -1, 100);
+    }
+
+    @Test
+    void coordinatorFailoverWithoutWorkersReplacesNoOffsetOfAMemberThatHasNotCommitted() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(2);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(12);
+        east.killWorkers();
+        east.coordinator.getLog(GroupRecord.TOPIC, GROUP).electLeader();
+        commitAndWait(north, 110);
+        mesh.advanceSeconds(10);
+
+        east.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        expectPosition("live-member-replaced", east, 100, 110);
     }
 
     @Test

@@ -48,6 +48,25 @@ class SeedingTest extends PositionScenario {
     }
 
     @Test
+    void seedsAPartitionThatIsAddedToASeededTopic() {
+        TopicCatalog catalog = east.catalog.get();
+        east.catalog.set(new TopicCatalog(true, Map.of(), catalog.remoteTopics(), Map.of()));
+        mesh.isolateSite(east);
+        mesh.advanceSeconds(2);
+        east.catalog.set(catalog);
+        mesh.advanceSeconds(3);
+        assertThat(east.fetchPosition(GROUP, "east")).isZero();
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+
+        east.setPartitionCount(2);
+        mesh.advanceSeconds(3);
+
+        assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition("orders", 1)))
+                .isNotNull();
+    }
+
+    @Test
     void seedsOnlyThoseNewTopicsWhoseNamesResembleASubscribedOne() {
         east.joinGroup(GROUP, List.of(ORIGIN));
         commitAndWait(east, 200);

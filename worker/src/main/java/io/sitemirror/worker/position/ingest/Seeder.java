@@ -148,6 +148,12 @@ final class Seeder {
                     && previousPartitionCounts.getOrDefault(topic, -1) == 0) {
                 // The offset was deleted with a topic that has now been recreated.
                 topics.put(topic, Reason.INFERRED);
+            } else if (merge.getKind() == CheckpointVersion.Kind.SEED
+                    && merge.winners().get(0).passive()
+                    && !position.isSeedPresumed()
+                    && previousPartitionCounts.getOrDefault(topic, 0) > 0) {
+                // The reason for which the topic was inferred when it was new applies to its new partitions too.
+                topics.put(topic, Reason.INFERRED);
             }
         }
         if (patterns.isEmpty()) {

@@ -565,7 +565,7 @@ public final class PositionState {
         removalPending = pending;
     }
 
-    boolean isSeedPresumed() {
+    public boolean isSeedPresumed() {
         return seedPresumed;
     }
 
