@@ -70,7 +70,7 @@ class AdoptedPrefixTranslationTest {
     void positionInThePrefixRepeatsNoRecord() {
         KnownBug.expectFailure(
                 "position-among-adopted-records",
-                "translated offset",
+                "but was: 0L",
                 () -> assertThat(toLocal(99).offset()).as("translated offset").isEqualTo(9));
     }
 

@@ -40,7 +40,7 @@ class CompactedCopyTranslationTest extends SyncScenario {
 
         KnownBug.expectFailure(
                 "rewind-into-compaction-gap",
-                "converted position",
+                "offset=239]",
                 () -> assertThat(convertCommit(COPY, 500, -1).position())
                         .as("converted position")
                         .isEqualTo(createCommit(500, true).position()));

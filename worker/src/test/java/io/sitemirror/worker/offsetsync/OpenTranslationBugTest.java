@@ -22,7 +22,7 @@ class OpenTranslationBugTest extends SyncScenario {
         long offset = translateCommit(ORIGIN, convertCommitAfter(ORIGIN, 180, 0, createOriginCommit(90)))
                 .offset();
 
-        expectOffset("stale-epoch-after-restart", offset, 180);
+        expectOffset("stale-epoch-after-restart", offset, 180, 100);
     }
 
     @Test
@@ -46,7 +46,7 @@ class OpenTranslationBugTest extends SyncScenario {
     void positionBeyondTheCopyPassesNoLostTailThatTheCopyHasNotHeardOf() {
         ConvertedCommit commit = new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 120), true, List.of());
 
-        expectOffset("unseen-lost-tail", translateCommit(COPY, commit).offset(), 5);
+        expectOffset("unseen-lost-tail", translateCommit(COPY, commit).offset(), 5, 11);
     }
 
     @Test
@@ -61,7 +61,7 @@ class OpenTranslationBugTest extends SyncScenario {
 
         ConvertedCommit commit = convertCommitAfter(ORIGIN, 112, 1, createOriginCommit(102));
 
-        expectOffset("unseen-lost-tail", translateCommit(COPY, commit).offset(), 5);
+        expectOffset("unseen-lost-tail", translateCommit(COPY, commit).offset(), 5, 19);
     }
 
     @Test
@@ -80,7 +80,7 @@ class OpenTranslationBugTest extends SyncScenario {
 
         ConvertedCommit commit = sink.translator.convertCommit(ORIGIN, 150, 0, timestampMs);
 
-        expectOffset("unseen-lost-tail", translateCommit(ORIGIN, commit).offset(), 100);
+        expectOffset("unseen-lost-tail", translateCommit(ORIGIN, commit).offset(), 100, 150);
     }
 
     @Test
@@ -94,13 +94,13 @@ class OpenTranslationBugTest extends SyncScenario {
         takeOver();
         ConvertedCommit commit = new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 113), true, List.of());
 
-        expectOffset("gap-lost-in-crash", translateCommit(COPY, commit).offset(), 5);
+        expectOffset("gap-lost-in-crash", translateCommit(COPY, commit).offset(), 5, 13);
     }
 
-    private static void expectOffset(String slug, long offset, long expectedOffset) {
+    private static void expectOffset(String slug, long offset, long expectedOffset, long wrongOffset) {
         KnownBug.expectFailure(
                 slug,
-                "translated offset",
+                "but was: " + wrongOffset + "L",
                 () -> assertThat(offset).as("translated offset").isEqualTo(expectedOffset));
     }
 }

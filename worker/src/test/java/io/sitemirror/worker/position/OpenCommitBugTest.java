@@ -20,7 +20,7 @@ class OpenCommitBugTest extends CommitScenario {
 
         KnownBug.expectFailure(
                 "rewind-waits-for-state-partition",
-                "position at east",
+                "but was: 100L",
                 () -> assertThat(east.fetchPosition(GROUP, ORIGIN))
                         .as("position at east")
                         .isEqualTo(20));
@@ -50,7 +50,7 @@ class OpenCommitBugTest extends CommitScenario {
 
         KnownBug.expectFailure(
                 "long-commit-metadata",
-                "metadata length",
+                "but was: 0",
                 () -> assertThat(east.coordinator
                                 .fetchOffset(GROUP, east.getPartition(ORIGIN))
                                 .metadata()
