@@ -145,10 +145,12 @@ final class ProgressTracker {
                             return null;
                         }
                         if (!ownerships.containsKey(key)) {
+                            boolean isLeaderShard = kind == Kind.RECORDS
+                                    && shard == getOwners(kind, remoteSite).size() - 1;
                             (kind == Kind.RECORDS ? ages.recordsMs() : ages.positionsMs())
                                     .computeIfAbsent(remoteSite, unused -> new HashMap<>())
                                     .put(
-                                            shard,
+                                            isLeaderShard ? StoredAges.LEADER_SHARD : shard,
                                             storedMs == Long.MAX_VALUE || hasStoredFirstCopy(key)
                                                     ? Long.MAX_VALUE
                                                     : nowMs - storedMs);

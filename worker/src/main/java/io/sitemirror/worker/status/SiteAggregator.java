@@ -109,6 +109,10 @@ public final class SiteAggregator {
         Map<Integer, Long> agesByShard = new HashMap<>();
         agesByWorker.forEach(ages -> ages.forEach((shard, ageMs) -> agesByShard.merge(shard, ageMs, Math::min)));
         agesByWorker.forEach(ages -> agesByShard.keySet().retainAll(ages.keySet()));
+        if (storedAges.size() < reports.size()) {
+            // The leader may be of a release that does not store this time.
+            agesByShard.remove(StoredAges.LEADER_SHARD);
+        }
         // A worker of release 0.1.0 covers shards for which it stores no time.
         return agesByShard.values().stream()
                 .mapToLong(Long::longValue)

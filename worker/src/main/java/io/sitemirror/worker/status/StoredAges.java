@@ -17,6 +17,9 @@ public record StoredAges(
         Map<String, Map<Integer, Long>> positionsMs,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> firstCopyOrigins,
         int generation) {
+    /** The index of the leader's shard of records, which stands for the partitions without a copy. */
+    public static final int LEADER_SHARD = -1;
+
     public StoredAges(Map<String, Map<Integer, Long>> recordsMs, Map<String, Map<Integer, Long>> positionsMs) {
         this(recordsMs, positionsMs, Set.of(), 0);
     }

@@ -135,6 +135,31 @@ class TakeoverStatusTest {
         assertThat(status.flows().get(0).partitionCount()).isEqualTo(CURRENT_FLOW.partitionCount());
     }
 
+    @Test
+    void timeThatALeaderOfAnEarlierReleaseDoesNotStoreIsNoLag() {
+        List<WorkerInfo> owners = List.of(SELF, SELF);
+        membership
+                .getAssignments()
+                .set(Map.of(
+                        "harbor",
+                        new SiteAssignment(
+                                "harbor", 1, List.of(SELF, OTHER), OTHER, owners, Map.of("north", owners), owners)));
+        tracker.adjustSample(createSample(List.of(CURRENT_FLOW)), NOW_MS - 10_000);
+
+        SiteStatus status = SiteAggregator.aggregate(
+                "harbor",
+                List.of("north"),
+                List.of(),
+                List.of(new SiteStatus.Worker("a:1", false, true), new SiteStatus.Worker("b:1", true, true)),
+                Stream.of(
+                                tracker.adjustSample(createSample(List.of(CURRENT_FLOW)), NOW_MS),
+                                createSample(List.of(CURRENT_FLOW)))
+                        .map(sample -> new WorkerReport(sample, sample, Map.of(), List.of(), Map.of()))
+                        .toList());
+
+        assertThat(status.flows().get(0).lagMs()).isEqualTo(CURRENT_FLOW.lagMs());
+    }
+
     private @Nullable Long getStoredTime(ProgressKey key) {
         if (storedOverrides.containsKey(key)) {
             return storedOverrides.get(key);
