@@ -159,8 +159,25 @@ public final class CopyVerifier {
 
     private void comparePendingRanges() {
         List<PartitionComparison> pending = List.copyOf(comparisons.values());
-        List<DigestResult> results = fetchResults(
-                pending.stream().map(PartitionComparison::createPendingRange).toList());
+        while (!pending.isEmpty()) {
+            List<DigestRange> ranges = pending.stream()
+                    .map(PartitionComparison::createPendingRange)
+                    .toList();
+            compareRanges(pending, ranges);
+            pending = pending.stream().filter(PartitionComparison::hasRemainder).toList();
+            if (pending.stream()
+                    .map(PartitionComparison::createPendingRange)
+                    .toList()
+                    .equals(ranges)) {
+                throw new KafkaException("Site " + report.getOrigin() + " lists no record of ranges that differ");
+            }
+        }
+        pendingRecordCount = 0;
+        pendingBytes = 0;
+    }
+
+    private void compareRanges(List<PartitionComparison> pending, List<DigestRange> ranges) {
+        List<DigestResult> results = fetchResults(ranges);
         for (int index = 0; index < pending.size(); index++) {
             pending.get(index).applyResult(results.get(index));
         }
@@ -171,8 +188,6 @@ public final class CopyVerifier {
             throw new KafkaException("Compaction has removed records of more than " + MAX_ABSENT_KEYS
                     + " keys at only one site; repeat the command after the other has compacted them");
         }
-        pendingRecordCount = 0;
-        pendingBytes = 0;
         progressListener.accept(report);
     }
 

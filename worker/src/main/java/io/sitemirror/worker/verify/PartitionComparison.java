@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class PartitionComparison {
     static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
 
+    /** The origin reads a whole range whatever it lists, so the rest of a range is requested in parts. */
+    private static final long MIN_PART_SIZE = 1 << 20;
+
     private final List<RecordDigest> pendingRecords = new ArrayList<>();
     private final IntList pendingEpochs = new IntArrayList();
     private final CompactedKeys compactedKeys = new CompactedKeys();
@@ -29,6 +32,9 @@ final class PartitionComparison {
     private @Nullable OriginHeader lastHeader;
     private long firstOffset;
     private long requiredEndOffset;
+
+    /** The offsets of the next request after an incomplete response, or 0. */
+    private long partSize;
 
     /** The origin offset after the last identical record, or the first that the copy must hold. */
     private long confirmedEndOffset;
@@ -117,8 +123,8 @@ final class PartitionComparison {
                 .setTopic(originTopic)
                 .setPartition(partition.partition())
                 .setFirstOffset(firstOffset)
-                .setEndOffset(getRangeEndOffset())
-                .setDigest(pendingRecords.stream()
+                .setEndOffset(getRequestEndOffset())
+                .setDigest(pendingRecords.subList(0, countRequestedRecords()).stream()
                         .mapToLong(RecordDigest::getContentHash)
                         .sum())
                 .build();
@@ -129,27 +135,45 @@ final class PartitionComparison {
         boolean sameTopic = lastHeader == null
                 ? !result.getTopicId().isEmpty()
                 : lastHeader.topicId().toString().equals(result.getTopicId());
+        long comparedEndOffset = getRequestEndOffset();
+        int comparedCount = countRequestedRecords();
         if (!sameTopic) {
+            comparedEndOffset = getRangeEndOffset();
+            comparedCount = pendingRecords.size();
             report.uncomparableRecords += pendingRecords.size();
             hasReplacedOrigin |=
                     !pendingRecords.isEmpty() && !result.getTopicId().isEmpty();
         } else if (result.getMatches()) {
-            for (int index = 0; index < pendingRecords.size(); index++) {
+            for (int index = 0; index < comparedCount; index++) {
                 compactedKeys.addOriginRecord(pendingRecords.get(index));
                 confirmRecord(index);
             }
         } else {
-            compareRecords(result);
+            comparedEndOffset = Math.min(comparedEndOffset, result.getListedEndOffset());
+            comparedCount = compareRecords(result);
         }
         endsAfterOrigin = getEndOffset() > result.getLastStableOffset();
         trailingOffsets = Math.max(
                 0, result.getLastStableOffset() - Math.max(result.getLogStartOffset(), sameTopic ? getEndOffset() : 0));
+        if (comparedEndOffset < getRangeEndOffset()) {
+            partSize = comparedEndOffset < getRequestEndOffset() ? MIN_PART_SIZE : 2 * partSize;
+            firstOffset = comparedEndOffset;
+            pendingRecords.subList(0, comparedCount).clear();
+            pendingEpochs.removeElements(0, comparedCount);
+            return;
+        }
+        partSize = 0;
         if (lastHeader != null) {
             firstOffset = getEndOffset();
         }
         pendingRangeCompacted &= pendingRecords.isEmpty();
         pendingRecords.clear();
         pendingEpochs.clear();
+    }
+
+    /** Returns whether the last response has left a part of the range. */
+    boolean hasRemainder() {
+        return partSize > 0;
     }
 
     void finishComparison() {
@@ -165,7 +189,8 @@ final class PartitionComparison {
         report.partitionCount++;
     }
 
-    private void compareRecords(DigestResult result) {
+    /** Returns the number of pending records that {@code result} covers. */
+    private int compareRecords(DigestResult result) {
         int copyIndex = 0;
         for (RecordDigest originRecord : result.getRecordsList()) {
             long offset = originRecord.getOffset();
@@ -189,13 +214,7 @@ final class PartitionComparison {
                 }
             }
         }
-        skipRecordsAbsentAtOrigin(copyIndex, result.getListedEndOffset(), result);
-        if (result.getListedEndOffset() < getRangeEndOffset()) {
-            report.addDifference(
-                    partition,
-                    "origin offsets " + result.getListedEndOffset() + " to " + (getRangeEndOffset() - 1)
-                            + " hold too many records that the copy lacks to list them");
-        }
+        return skipRecordsAbsentAtOrigin(copyIndex, result.getListedEndOffset(), result);
     }
 
     private void confirmRecord(int index) {
@@ -229,6 +248,19 @@ final class PartitionComparison {
 
     private long getEndOffset() {
         return lastHeader == null ? 0 : lastHeader.offset() + 1;
+    }
+
+    private int countRequestedRecords() {
+        long endOffset = getRequestEndOffset();
+        return (int) pendingRecords.stream()
+                .takeWhile(record -> record.getOffset() < endOffset)
+                .count();
+    }
+
+    private long getRequestEndOffset() {
+        return hasRemainder()
+                ? firstOffset + Math.min(partSize, getRangeEndOffset() - firstOffset)
+                : getRangeEndOffset();
     }
 
     private long getRangeEndOffset() {

@@ -222,6 +222,22 @@ class CopyVerifierIT {
     }
 
     @Test
+    void acceptsACopyThatHasCompactedMoreRecordsThanOneResponseLists() throws Exception {
+        int lastOffset = 250_000;
+        for (int offset = KEYS.size(); offset <= lastOffset; offset++) {
+            producer.send(createRecord(topic, 0, "value"));
+        }
+        producer.flush();
+        copyRecords("value", 1, 3, 4);
+        copyRecord("a", "value", 0, lastOffset);
+
+        VerificationReport report = verifyCopy("compact");
+
+        assertThat(report.getDifferences()).isEmpty();
+        assertThat(report.getIdenticalRecords()).isEqualTo(4);
+    }
+
+    @Test
     void abortedRecordsAndMarkersAreNotTakenForCompaction() throws Exception {
         copyRecords("value", 1, 2, 3, 4);
         Map<String, Object> properties = new HashMap<>(kafka.getClientProperties());
