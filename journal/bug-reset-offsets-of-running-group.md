@@ -8,6 +8,8 @@
 
 **Fix.** It asks the workers of all sites, and waits up to `--timeout` until each reports the group as inactive. That includes recent commits of `assign()` consumers.
 
-**Test.** `ResetOffsetsIT.refusesAGroupThatRunsAtAnotherSiteUntilItHasStopped`
+An independent test of that fix found that a member without a commit passed, because the workers describe only groups with positions. The command now asks for members too.
+
+**Test.** `refusesAGroupWhoseMemberAtAnotherSiteHasNotCommitted`, `ResetOffsetsIT.refusesAGroupThatRunsAtAnotherSiteUntilItHasStopped`
 
 **Cost and limits.** A reset needs a worker, and `--allow-active` while a site is unreachable. A consumer that starts between the check and the translation is not seen.

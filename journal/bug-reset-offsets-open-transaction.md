@@ -11,3 +11,6 @@
 **Test.** `ResetOffsetsIT.passesTheEarlierRecordsOfAnOpenTransaction`
 
 **Cost.** None.
+
+**Open.** An independent test showed the same in a copy: its end counts as complete while an origin transaction holds back earlier records, and the group received 801 of them.
+Not attempted. The command would need the origin's high watermark, which no request returns. Running it at the origin is exact.

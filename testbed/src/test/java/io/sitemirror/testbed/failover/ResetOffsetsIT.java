@@ -64,6 +64,17 @@ class ResetOffsetsIT extends NorthTopicFixture {
         resetOffsets(EAST, Instant.now(), 0, "--allow-incomplete");
     }
 
+    @Test
+    void refusesAGroupWhoseMemberAtAnotherSiteHasNotCommitted() throws Exception {
+        topic.awaitLog(EAST, LAST_VALUE);
+        try (Consumer<String, String> consumer = group.joinAt(NORTH)) {
+            expectValues(consumer, 0, 2);
+            awaitLaterCheckpoint(NORTH, EAST);
+
+            resetOffsets(EAST, Instant.EPOCH, 1, "--timeout", "0");
+        }
+    }
+
     private void resetOffsets(String site, Instant time, int expectedExitCode, String... options) throws Exception {
         List<String> arguments =
                 new ArrayList<>(List.of("reset-offsets", "--execute", "--site", site, "--group", group.id()));

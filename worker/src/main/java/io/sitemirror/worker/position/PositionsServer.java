@@ -29,6 +29,7 @@ import java.util.function.Predicate;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /** Serves {@link Service#POSITIONS}. Other sites get only the activity and subscriptions of exported groups. */
 final class PositionsServer implements Requests.Handler {
@@ -111,6 +112,15 @@ final class PositionsServer implements Requests.Handler {
             GroupInspector inspector = new GroupInspector(
                     shard, context.offsets(), catalog.get(), context.scheduler().getNanoTime());
             for (GroupState group : shard.state.groups.values()) {
+                if (request.getIncludeMembers()
+                        && group.included
+                        && selector.test(group.name)
+                        && hasVisibleMembers(peerSite, group, shard.state.getScope())) {
+                    response.addGroupsBuilder()
+                            .setSite(site)
+                            .setGroup(group.name)
+                            .setActive(true);
+                }
                 if (!group.included
                         || !selector.test(group.name)
                         || !(peerSite.equals(site) || isVisibleTo(peerSite, group, shard.state.getScope()))
@@ -127,6 +137,11 @@ final class PositionsServer implements Requests.Handler {
             }
         }
         return response.build();
+    }
+
+    private static boolean hasVisibleMembers(String peerSite, GroupState group, MirrorScope scope) {
+        return group.getSubscribedTopics().stream()
+                .anyMatch(topic -> scope.findExportedOrigin(new TopicPartition(topic, 0), peerSite) != null);
     }
 
     /** A site still has the checkpoints that it received before their topic was deleted or excluded. */

@@ -97,12 +97,19 @@ public final class PositionsClient {
     public void waitUntilGroupStops(String group, Duration timeout) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         while (true) {
-            FailoverReport report = planFailover(new NamePattern(Pattern.quote(group)), null);
+            PositionsResponse response = sendRequest(PositionsRequest.newBuilder()
+                    .setGroupPattern(Pattern.quote(group))
+                    .setIncludeMembers(true)
+                    .build());
             List<String> reasons = Stream.concat(
-                            report.groups().stream()
-                                    .flatMap(entry -> entry.activeSites().stream())
-                                    .map(name -> "It has members or recent commits at " + name + "."),
-                            report.unreachableSites().stream().map(name -> "Site " + name + " does not answer."))
+                            response.getGroupsList().stream()
+                                    .filter(GroupSummary::getActive)
+                                    .map(summary -> "It has members or recent commits at " + summary.getSite() + "."),
+                            response.getSitesList().stream()
+                                    .filter(name ->
+                                            !response.getCompleteSitesList().contains(name))
+                                    .map(name -> "Site " + name + " does not answer."))
+                    .distinct()
                     .toList();
             if (reasons.isEmpty()) {
                 return;
