@@ -16,7 +16,7 @@ broker closes that after `connections.max.idle.ms`. Kafka's default expirations 
 `rejectsDelayedBatchAfterTheOwnerThatFencedItWasReplaced`
 
 **Failed attempt.** The first version waited for any idle timeout. With an unlimited one, a takeover after an expired ID never ended (`continuesAfterAnExpiredIdIfConnectionsNeverTimeOut`).
-The timeout now counts as at most an hour, so a longer pause can still duplicate a batch there: `rejectsABatchThatIsDelayedByHoursIfConnectionsNeverTimeOut` is expected to fail.
+For that wait, the timeout now counts as at most an hour, so a longer pause can still duplicate a batch there: `rejectsABatchThatIsDelayedByHoursIfConnectionsNeverTimeOut` is expected to fail.
 
 **What remains.** `producer.id.expiration.ms` is below `connections.max.idle.ms`, and no worker runs to repeat the fence. The broker accepts any epoch and sequence
 of a producer without state, a produce request has no expected offset, and no request closes another client's connection.

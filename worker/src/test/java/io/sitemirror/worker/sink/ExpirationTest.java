@@ -102,7 +102,7 @@ class ExpirationTest extends SinkScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"PT1M, 600000, PT9M", "PT10M, -1, PT59M"})
+    @CsvSource({"PT1M, 600000, PT9M", "PT10M, -1, PT2H"})
     void rejectsDelayedBatchAfterTheOwnerThatFencedItWasReplaced(
             Duration producerExpiration, long idleTimeoutMs, Duration pause) {
         fixture.cluster.setProducerExpiration(producerExpiration);
@@ -193,9 +193,10 @@ class ExpirationTest extends SinkScenario {
 
     @Test
     void rejectsABatchThatIsDelayedByHoursIfConnectionsNeverTimeOut() {
-        fixture.cluster.setProducerExpiration(Duration.ofMinutes(10));
+        fixture.cluster.setReportedIdExpiration(Duration.ofHours(1));
         setIdleTimeout(-1);
         Runnable deliverBatch = pauseWithBatchInFlight(fixture.startOwner(), OLD_TIMESTAMP);
+        fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ZERO);
         fixture.startOwner();
         fixture.simulation.advanceTime(Duration.ofHours(2));
         fixture.cluster.expireProducers();

@@ -22,7 +22,12 @@ public record BrokerTimeouts(
     public static final List<String> KEYS = List.of(PRODUCER_EXPIRATION_KEY, ID_EXPIRATION_KEY, IDLE_TIMEOUT_KEY);
 
     /** A takeover can wait for this long. A longer wait would risk a loss by retention to avoid one duplicate batch. */
-    private static final long MAX_IDLE_TIMEOUT_MS = Duration.ofHours(1).toMillis();
+    private static final Duration MAX_TAKEOVER_WAIT =
+            computeBatchDelay(Duration.ofHours(1).toMillis());
+
+    /** A century, which still fits into a count of nanoseconds. */
+    private static final long UNLIMITED_IDLE_TIMEOUT_MS =
+            Duration.ofDays(36_500).toMillis();
 
     private static final long DEFAULT_IDLE_TIMEOUT_MS = 600_000;
     private static final long MAX_PRODUCER_EXPIRATION_MS = 86_400_000;
@@ -34,7 +39,8 @@ public record BrokerTimeouts(
     public static BrokerTimeouts fromConfigs(Map<String, Long> configs) {
         Long idExpirationMs = configs.get(ID_EXPIRATION_KEY);
         long idleTimeoutMs = configs.getOrDefault(IDLE_TIMEOUT_KEY, DEFAULT_IDLE_TIMEOUT_MS);
-        idleTimeoutMs = idleTimeoutMs < 0 ? MAX_IDLE_TIMEOUT_MS : Math.min(idleTimeoutMs, MAX_IDLE_TIMEOUT_MS);
+        idleTimeoutMs =
+                idleTimeoutMs < 0 ? UNLIMITED_IDLE_TIMEOUT_MS : Math.min(idleTimeoutMs, UNLIMITED_IDLE_TIMEOUT_MS);
         return new BrokerTimeouts(
                 Duration.ofMillis(Math.min(
                         configs.getOrDefault(PRODUCER_EXPIRATION_KEY, UNKNOWN_PRODUCER_EXPIRATION_MS),
@@ -43,15 +49,20 @@ public record BrokerTimeouts(
                 computeBatchDelay(idleTimeoutMs));
     }
 
-    /** Returns whether the state of a marker or a recent batch outlasts every delayed batch. */
+    /** Returns whether the state of a marker or a recent batch outlasts {@link #getTakeoverWait}. */
     public boolean isProducerStateLongLived() {
-        return producerExpiration.dividedBy(4).compareTo(maxBatchDelay) >= 0;
+        return producerExpiration.dividedBy(4).compareTo(getTakeoverWait()) >= 0;
     }
 
     /** Returns whether the owner of an expired transactional ID is known to have lost its connections. */
     public boolean isTransactionalIdLongLived() {
         return transactionalIdExpiration != null
-                && transactionalIdExpiration.dividedBy(4).compareTo(maxBatchDelay) >= 0;
+                && transactionalIdExpiration.dividedBy(4).compareTo(getTakeoverWait()) >= 0;
+    }
+
+    /** Returns how long a new owner waits for a batch that nothing else excludes. */
+    public Duration getTakeoverWait() {
+        return ObjectUtils.min(maxBatchDelay, MAX_TAKEOVER_WAIT);
     }
 
     /** Returns the timeouts that are safe for both brokers. */

@@ -473,7 +473,7 @@ public final class FencedLog implements AppendListener {
                 && timestampsRecent
                 && timeouts.isProducerStateLongLived();
         return sequenceShared && mayBeConnected && !excludedBySequence
-                ? UNFENCED_PREDECESSOR_DELAY.plus(timeouts.maxBatchDelay())
+                ? UNFENCED_PREDECESSOR_DELAY.plus(timeouts.getTakeoverWait())
                 : UNFENCED_PREDECESSOR_DELAY;
     }
 
