@@ -110,6 +110,19 @@ class GroupDeletionTest extends CommitScenario {
         assertPositions(200, 200, 200);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "east"})
+    void deletionDirectlyAfterTheFirstCommitAtASiteIsFinal(String origin) {
+        north.commitPosition(GROUP, "east", 7);
+        mesh.advanceSeconds(10);
+
+        ORIGINS.forEach(each -> east.commitPosition(GROUP, each, 200));
+        east.coordinator.commitOffset(GROUP, east.getPartition(origin), null);
+        mesh.advanceSeconds(10);
+
+        assertThat(east.fetchPosition(GROUP, origin)).isEqualTo(-1);
+    }
+
     @Test
     void deletionOfAnAssignGroupIncludesItsIdlePartitions() {
         east.commitPosition(GROUP, "east", 7);

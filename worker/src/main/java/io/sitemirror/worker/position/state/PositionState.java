@@ -132,6 +132,9 @@ public final class PositionState {
 
     private boolean refreshDue;
 
+    /** Whether the removed offset was the application's commit, which may not have become a checkpoint. */
+    private boolean ownCommitRemoved;
+
     /** Whether the last commit is another replicator's if it follows a record that workers did not copy. */
     private boolean commitPossiblyForeign;
 
@@ -497,6 +500,7 @@ public final class PositionState {
     }
 
     void setCommittedOffset(long offset, String metadata, boolean isImported, @Nullable Uuid topicId) {
+        ownCommitRemoved = offset == NO_OFFSET && (ownCommitRemoved || hasOwnCommit());
         committedOffset = offset;
         metadataHash = metadata.hashCode();
         imported = isImported;
@@ -559,6 +563,10 @@ public final class PositionState {
 
     void setLocalTopicId(Uuid topicId) {
         localTopicId = topicId;
+    }
+
+    boolean isOwnCommitRemoved() {
+        return ownCommitRemoved;
     }
 
     void setRemovalPending(boolean pending) {

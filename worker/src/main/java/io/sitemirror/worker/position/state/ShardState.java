@@ -474,7 +474,10 @@ public final class ShardState {
         position.setRemovalPending(false);
         position.setLineage(null);
         groupsToSeed.add(position.group);
-        boolean deleted = isCurrentSource(position) || position.isSeedDue() || isRemovedWithOwnCommits(position);
+        boolean deleted = position.isOwnCommitRemoved()
+                || isCurrentSource(position)
+                || position.isSeedDue()
+                || isRemovedWithOwnCommits(position);
         Checkpoint last = deleted ? findFinalCheckpoint(position) : null;
         if (last != null
                 && position.getCheckpoints().stream()
@@ -498,7 +501,9 @@ public final class ShardState {
                 .filter(position -> position.partition.topic().equals(removed.partition.topic()))
                 .toList();
         return positions.stream().noneMatch(PositionState::hasOwnCommit)
-                && positions.stream().anyMatch(position -> position.isRemoved() && isCurrentSource(position));
+                && positions.stream()
+                        .anyMatch(position ->
+                                position.isRemoved() && (position.isOwnCommitRemoved() || isCurrentSource(position)));
     }
 
     /** Returns the current commit if the group last ran at this site, otherwise null. */
