@@ -232,3 +232,16 @@ transactions of a sink, and no incident.
 
 Seed 11 ended when North's stock producer got `InvalidTxnStateException`, 2.5 s after a paused Kafka 4.4.0 broker had resumed. No broker logged the error, and no worker uses that transactional ID. A request that
 the resumed broker handled late is a guess. The run was not repeated, and it ended in the round that had exceeded P5 before.
+
+## Runs of a305af5
+
+These had 100 faults each, on saturated machines. P2, P3, P4, P6 and P7 held. The guarantees now list later, shorter runs, which do not show that P1's misses are gone.
+
+| Seed | Load | P1: slowest write, not counting a failover | P5: oldest checkpoint | P6: busiest second of 4 Mbit/s |
+|---|---|---|---|---|
+| 23 | Default, plain | **17.5 s** | **10.9 s** | 75.8% |
+| 31 | Light, plain | **10.4 s** | **22.2 s** | 68.6% |
+| 32 | Light, transactional | 6.6 s | **15.1 s** | 70.5% |
+| 33 | Light, compacted | 3.9 s | **14.5 s** | 72.2% |
+| 34 | Light, plain | 5.1 s | **14.3 s** | 72.6% |
+| 35 | Light, transactional | 5.1 s | **25.7 s** | 70.6% |
