@@ -176,6 +176,47 @@ Reading found no defect in buffer reuse, split frames, the compression and commi
 position blocks and queues, `RecentRanges` or the leases. It missed that the 12 bulk produce connections of `4bb6f39`
 overlapped those of the sink's reads, which the full-load demo found as a checkpoint age of 16.8 s (`3dae025`).
 
+## From `a6ff76c` to `b7c006a`, and `be66497`
+
+A model that wrote none of these commits read every changed line of the existing tests and of the testbed. Verdicts are derived from
+the code, except where they name a run.
+
+### Coverage that was lost and is restored
+
+| Change | State |
+|---|---|
+| `d47ded6`: the position simulation expired no translation where the group last ran. That dropped 5 of 332 expiries, and seed 327 failed without it. | Undone by `c47f38c`, which fixes the worker instead |
+| `b1aad93`: `coordinatorFailoverWithoutWorkersReplacesNoOffsetOfAMember` gained a commit. Its former history was right, and failed when run. | That history is an expected failure since `c47f38c`. The bug is open. |
+| `2c8f558`: two pauses in `ExpirationTest` fell from 2 h to 59 minutes. Both former tests were right, and failed when run. | `0183fcd` fixes one and restores its pause. The other is an expected failure. |
+| Expected failures accepted any wrong offset, or a loss in place of a duplicate. One about transactions wrote none. | Made specific in `7253b5c` and `669afce` |
+
+### Changes that are not as strict
+
+| Change | What can now pass | State |
+|---|---|---|
+| `c47f38c`: `compactedCommitsOfAFormerSiteAreNoRewind` is an expected failure | Repeats after a compaction at a site without workers | Accepted: it undoes an unreleased fix that lost rewinds |
+| `582c6b8`, `1918bc4`: other pinned seeds | No seed below 1,000 shows the wait for a state partition any more, although it is not fixed. | `OpenCommitBugTest` shows it |
+| `4099fb5`: the age oracle reads the figure of `ProgressTracker` | An age that is too low only while the progress topic fails, because its model never does. Seed 245 stopped failing. | Accepted: workers report that figure. The oracle lost its 100 ms of slack and its exemption before a first import. |
+| `3032ecc`: `RecordSelectionTest` | Nothing in a compacted copy; `RecordQueueTest` now covers when batches merge. | Accepted |
+
+### Changes that keep their limits
+
+| Change | Verdict |
+|---|---|
+| `be66497`: `OutageFailoverIT` expects 90 instead of 60 | As strict. The value is exact, and docs/positions.md prescribes the furthest commit. |
+| `a862990`, `ca5dc8c`: both simulations | Stricter: a state loss and a lost divergence excuse less. |
+| `155e8a1`, `145938b`, `f161885`: `ChaosIT` and the checker | Stricter, with the same seed and bounds. Links are now cut during the move `rewind`, so a rewind that is over 10 s late fails the test. That did not occur in four runs on a loaded machine, three of them on four cores. |
+| `582c6b8`: `OffsetSyncsIT` expects the epoch's start for a position beyond the origin's end | The old value passed records that were written after a restore. |
+| `f423831`, `c8cdd6e`: `ReadinessTest`, `HttpEndpointsIT`, `CopyVerifierIT` | Stricter: the old tests accepted a stalled site and an incomplete copy. |
+| `51147e6`: the simulated coordinator ignores a claim's random suffix | Same checks, and a seed now determines its history. |
+
+### Runs
+
+`5406b58` left a catalog entry that failed another test of `TopicReconciliationIT` in both runs; `bcc2dd6` removed it. No other integration test that the review ran failed.
+
+Of seeds 1,000 to 3,999 of the position simulation, 32 fail at `a6ff76c` and 21 at `6a981ee`, each with its own oracles. The 21 are
+18 waits for a state partition, two refused failovers (1928, 3358) and one partition without an offset (2375, also at `a6ff76c`).
+
 ## Structure
 
 The worker's imports follow the package table in docs/architecture.md, although `ArchitectureTest` checks only for cycles
