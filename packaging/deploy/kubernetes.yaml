@@ -27,7 +27,7 @@ spec:
             matchLabels: {app: sitemirror}
       containers:
         - name: worker
-          image: registry.example/sitemirror:0.1.0
+          image: registry.example/sitemirror:0.2.0
           args:
             - worker
             - --config=/etc/sitemirror/sitemirror.yaml
