@@ -82,6 +82,22 @@ public final class PayloadWriter {
         }
         long credit = record.getHeapSize();
         limit.checkSize(record.offset(), credit);
+        int startIndex = buffer.writerIndex();
+        try {
+            writeFields(record, recordLeaderEpoch);
+        } catch (RuntimeException e) {
+            // The payload also carries the blocks of other partitions.
+            buffer.writerIndex(startIndex);
+            throw e;
+        }
+        leaderEpoch = recordLeaderEpoch;
+        previousTimestamp = record.timestamp();
+        previousValueSizeCode = getSizeCode(record.value());
+        nextOffset = record.offset() + 1;
+        blockCredit += (int) credit;
+    }
+
+    private void writeFields(LogRecord record, int recordLeaderEpoch) {
         writePositionChange(recordLeaderEpoch, record.offset());
         boolean hasHeaders = record.headers().length > 0;
         writeUnsigned(FeedProtocol.TAG_RECORD + 2 * getSizeCode(record.key()) + (hasHeaders ? 1 : 0));
@@ -100,11 +116,6 @@ public final class PayloadWriter {
             writeUnsigned(getSizeCode(value));
             writeBytes(value);
         }
-        leaderEpoch = recordLeaderEpoch;
-        previousTimestamp = record.timestamp();
-        previousValueSizeCode = getSizeCode(record.value());
-        nextOffset = record.offset() + 1;
-        blockCredit += (int) credit;
     }
 
     /** Returns the position after the current block's last record, or its start if it has none. */

@@ -3,12 +3,17 @@ package io.sitemirror.worker.sink;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.feed.GuardedFeed;
+import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.kafka.fetch.GuardedLogReader;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.FaultBoundary;
+import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.sink.divergence.AdoptionProbe;
 import io.sitemirror.worker.sink.divergence.Divergence;
 import io.sitemirror.worker.sink.divergence.DivergenceResolver;
@@ -79,6 +84,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private final RecordQueue queue;
     private final Backoff backoff = new Backoff(INITIAL_BACKOFF, MAX_RESUBSCRIBE_BACKOFF);
     private CopySettings settings;
+    private FaultBoundary boundary;
+    private OriginFeed feed;
     private State state = State.DETACHED;
     private @Nullable ProducerSession session;
     private @Nullable PartitionTakeover takeover;
@@ -106,6 +113,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         this.appendScheduler = appendScheduler;
         this.counters = counters;
         this.settings = settings;
+        boundary = new FaultBoundary(context.scheduler(), this::onFault);
+        feed = new GuardedFeed(context.feed(), boundary);
         RemoteTopic topic = settings.topic();
         partition = new TopicIdPartition(topic.topicId(), index, topic.name());
         appender = context.producer().createAppender(partition);
@@ -164,7 +173,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         if (!isEnabled() || !queue.isSubscribedTo(settings.topic().origin().topicId())) {
             queue.unsubscribe();
         }
-        continueIfIdle();
+        boundary.runTask(this::continueIfIdle);
     }
 
     /** Adopts a batch that the writer of the deleted topic put into this one, as brokers before 4.1 allow. */
@@ -177,7 +186,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         detach();
         session = newSession;
         state = State.TAKING_OVER;
-        FenceScope scope = new FenceScope(newSession, appender, problems::setError);
+        FenceScope scope = new FenceScope(newSession, appender, problems::setError, boundary);
         if (newSession.hasWritten(partition.topicPartition())) {
             scope.restartProducerSession("needs a new producer epoch to restart its sequence");
         } else {
@@ -224,6 +233,11 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     /** Does the periodic work, which an idle partition needs too. */
     void runMaintenance(long nowNanos) {
+        boundary.runTask(() -> maintainCopy(nowNanos));
+        problems.publishState(queue.getNextOffset(), settings.topic().maxMessageBytes());
+    }
+
+    private void maintainCopy(long nowNanos) {
         if (takeover != null && takeover.isObsolete()) {
             attachTo(requireNonNull(session));
         } else if (openCopy != null) {
@@ -241,7 +255,6 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             }
             continueIfIdle();
         }
-        problems.publishState(queue.getNextOffset(), settings.topic().maxMessageBytes());
     }
 
     @Override
@@ -303,16 +316,32 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             batchSizeLimit = lastBatch.size() / 2;
             continueCopying();
         } else {
-            problems.setError(error);
-            failureNanos = context.scheduler().getNanoTime();
-            if (backoffMs == 0) {
-                backoff.reset();
-            }
-            backoffMs = Math.min(
-                    backoff.nextDelay().toMillis(),
-                    error instanceof RetriableException ? MAX_BACKOFF_MS : Long.MAX_VALUE);
-            startBackoff();
+            retryAfterError(error);
         }
+    }
+
+    /** Discards what the exception may have left partly updated. The retry fences the copy and reads its end, as after a crash. */
+    private void onFault(RuntimeException fault) {
+        KafkaException error = PartitionFaultException.logAndWrap(partition.topicPartition(), fault);
+        boolean attached = state != State.DETACHED;
+        detach();
+        queue.clear();
+        boundary = new FaultBoundary(context.scheduler(), this::onFault);
+        feed = new GuardedFeed(context.feed(), boundary);
+        if (attached) {
+            retryAfterError(error);
+        }
+    }
+
+    private void retryAfterError(KafkaException error) {
+        problems.setError(error);
+        failureNanos = context.scheduler().getNanoTime();
+        if (backoffMs == 0) {
+            backoff.reset();
+        }
+        backoffMs = Math.min(
+                backoff.nextDelay().toMillis(), error instanceof RetriableException ? MAX_BACKOFF_MS : Long.MAX_VALUE);
+        startBackoff();
     }
 
     @Override
@@ -365,11 +394,11 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     private SearchScope createSearchScope() {
         return new SearchScope(
-                context.scheduler(),
-                context.reader(),
+                boundary,
+                new GuardedLogReader(context.reader(), boundary),
                 partition,
                 getOpenCopy().recorder(),
-                context.feed(),
+                feed,
                 queue.getOrigin(),
                 problems::setError);
     }
@@ -444,7 +473,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             }
             reportDeletedTail();
             state = State.SCHEDULED;
-            appendScheduler.scheduleAppend(this::appendBatch, appender.getLeaderId(), queue.getSize());
+            appendScheduler.scheduleAppend(
+                    boundary.guardTask(this::appendBatch), appender.getLeaderId(), queue.getSize());
         } else if (divergence != null) {
             searchCommonHistory(divergence);
         } else if (prefix != null) {
@@ -453,7 +483,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             state = State.IDLE;
             if (isEnabled() && !appendScheduler.isCopyingDeferred()) {
                 queue.subscribe(
-                        context.feed(),
+                        feed,
                         settings.topic().origin().topicId(),
                         settings.getStart(partition.partition()),
                         settings.expectsAllOffsets(partition.partition()));
@@ -485,7 +515,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         state = State.BACKING_OFF;
         long startNanos = context.scheduler().getNanoTime();
         long delayMs = Math.min(backoffMs, MAX_BACKOFF_MS);
-        operation = context.scheduler().schedule(Duration.ofMillis(delayMs), () -> finishBackoff(startNanos));
+        operation = boundary.schedule(Duration.ofMillis(delayMs), () -> finishBackoff(startNanos));
     }
 
     private void finishBackoff(long startNanos) {
@@ -496,7 +526,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         boolean delaysResubscription =
                 queue.isEmpty() && context.scheduler().getNanoTime() - startNanos < backoffMs * 1_000_000;
         if (error != null || delaysResubscription) {
-            operation = context.scheduler().schedule(WRITABILITY_POLL_INTERVAL, () -> finishBackoff(startNanos));
+            operation = boundary.schedule(WRITABILITY_POLL_INTERVAL, () -> finishBackoff(startNanos));
         } else if (openCopy == null) {
             attachTo(requireNonNull(session));
         } else {

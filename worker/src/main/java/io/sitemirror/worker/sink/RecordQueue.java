@@ -344,7 +344,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     long getNextOffset() {
         if (entries.peek() instanceof Records records
                 && headRecordIndex < records.block().records().size()) {
-            return records.block().records().get(headRecordIndex).offset();
+            return records.block().records().getOffset(headRecordIndex);
         }
         return position == null ? -1 : position.offset();
     }

@@ -5,6 +5,7 @@ import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.PayloadWriter;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.kafka.fetch.GuardedLogReader;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
@@ -13,6 +14,8 @@ import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.proto.FeedPosition;
 import io.sitemirror.worker.proto.FeedRequest;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.FaultBoundary;
+import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
@@ -324,15 +327,20 @@ final class OutboundStream implements ValidatingCursor.Listener {
         backlog.onOpen();
         lagging = true;
         LogPosition start = buffer.getEndPosition();
+        LogReader reader =
+                new GuardedLogReader(context.reader(), new FaultBoundary(context.scheduler(), this::onInvalidBatch));
         cursor = unvalidatedRecord == null
-                ? context.reader().openCursor(partition, start, IsolationLevel.READ_COMMITTED, this)
-                : new ValidatingCursor(context.reader(), partition, start, unvalidatedRecord, this);
+                ? reader.openCursor(partition, start, IsolationLevel.READ_COMMITTED, this)
+                : new ValidatingCursor(reader, partition, start, unvalidatedRecord, this);
         pauseFetching();
     }
 
-    private void onInvalidBatch(KafkaException error) {
+    private void onInvalidBatch(RuntimeException failure) {
         stopReading();
-        health.reportError(error);
+        health.reportError(
+                failure instanceof KafkaException error
+                        ? error
+                        : PartitionFaultException.logAndWrap(partition.topicPartition(), failure));
         state = State.OPENING;
         pendingOpen = context.scheduler().schedule(INVALID_BATCH_BACKOFF, this::openCursor);
     }

@@ -10,7 +10,6 @@ import io.sitemirror.worker.proto.FeedEvent;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
-import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ final class StreamBuffer {
 
     private final ArrayDeque<Entry> entries = new ArrayDeque<>(2);
     private final long streamId;
-    private final Consumer<KafkaException> onInvalidBatch;
+    private final Consumer<RuntimeException> onInvalidBatch;
     private LogPosition sentPosition;
     private long caughtUpNanos = Long.MIN_VALUE;
     private long size;
@@ -37,7 +36,7 @@ final class StreamBuffer {
     private @Nullable RecordIterator openRecords;
 
     /** {@code onInvalidBatch} runs after a batch could not be written and the buffer was cleared. */
-    StreamBuffer(long streamId, LogPosition start, Consumer<KafkaException> onInvalidBatch) {
+    StreamBuffer(long streamId, LogPosition start, Consumer<RuntimeException> onInvalidBatch) {
         this.streamId = streamId;
         this.onInvalidBatch = onInvalidBatch;
         sentPosition = start;
@@ -110,7 +109,7 @@ final class StreamBuffer {
     private int writeBlock(PayloadWriter writer, LogChunk firstChunk) {
         String codec = findCodec(firstChunk.batches());
         long endOffset = firstChunk.lastStableOffset();
-        KafkaException failure = null;
+        RuntimeException failure = null;
         writer.beginBlock(streamId, sentPosition, codec);
         try {
             while (entries.peek() instanceof ChunkEntry entry) {
@@ -124,7 +123,7 @@ final class StreamBuffer {
                 sentPosition = entry.chunk().nextPosition();
                 caughtUpNanos = entry.caughtUpNanos();
             }
-        } catch (KafkaException e) {
+        } catch (RuntimeException e) {
             failure = e;
         }
         LogPosition afterLastRecord = writer.getBlockPosition();

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.source;
 
 import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
@@ -54,8 +55,10 @@ final class StreamHealth {
                 "Reading the partition failed: " + error.getMessage(),
                 error instanceof AuthorizationException
                         ? "Grant the worker's principal Read and Describe on the topic."
-                        : "Check the partition on its leader. The read is retried. Only if the error names a corrupt"
-                                + " batch, DeleteRecords can skip it; that also destroys all earlier records at this site.");
+                        : error instanceof PartitionFaultException
+                                ? PartitionFaultException.FIX
+                                : "Check the partition on its leader. The read is retried. Only if the error names a corrupt"
+                                        + " batch, DeleteRecords can skip it; that also destroys all earlier records at this site.");
     }
 
     void onChunk(LogChunk chunk, Scheduler clock) {

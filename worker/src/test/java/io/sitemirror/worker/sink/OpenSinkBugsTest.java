@@ -1,14 +1,7 @@
 package io.sitemirror.worker.sink;
 
 import static io.sitemirror.testing.KnownBug.expectFailure;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.sitemirror.worker.kafka.fetch.LogCursor;
-import io.sitemirror.worker.kafka.fetch.LogListener;
-import io.sitemirror.worker.kafka.fetch.LogPosition;
-import io.sitemirror.worker.testing.ForwardingLogReader;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicIdPartition;
 import org.junit.jupiter.api.Test;
 
 class OpenSinkBugsTest extends SinkScenario {
@@ -50,25 +43,5 @@ class OpenSinkBugsTest extends SinkScenario {
         fixture.advanceMillis(60_000);
 
         expectFailure("incomplete-fence-blocks-backfill", "copy of partition 0", fixture::assertCopiesComplete);
-    }
-
-    @Test
-    void exceptionInOnePartitionDoesNotEndTheWorker() {
-        fixture.readerDecorator = reader -> new ForwardingLogReader(reader) {
-            @Override
-            public LogCursor openCursor(
-                    TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {
-                if (partition.partition() == 0) {
-                    throw new IllegalStateException("injected fault");
-                }
-                return super.openCursor(partition, position, isolation, listener);
-            }
-        };
-        fixture.startOwner();
-
-        expectFailure(
-                "exception-ends-each-owner",
-                "injected fault",
-                () -> assertThatCode(() -> fixture.advanceMillis(3_000)).doesNotThrowAnyException());
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.source.DataLaneFixture.Subscriber;
+import io.sitemirror.worker.testing.InterceptingReader;
 import io.sitemirror.worker.testing.Seeds;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.ArrayList;

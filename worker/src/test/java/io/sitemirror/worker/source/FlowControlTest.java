@@ -9,6 +9,7 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.source.DataLaneFixture.Subscriber;
 import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.InterceptingReader;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.Collections;
 import java.util.List;

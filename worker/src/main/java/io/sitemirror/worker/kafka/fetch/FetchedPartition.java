@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -42,6 +43,11 @@ final class FetchedPartition {
         } catch (KafkaException e) {
             // The valid prefix is delivered; the next fetch starts at the corrupt batch.
             corruption = batches.isEmpty() ? e : null;
+        } catch (RuntimeException e) {
+            corruption = batches.isEmpty()
+                    ? new InvalidRecordException(
+                            "The batch at offset " + fetchPosition.offset() + " cannot be parsed: " + e, e)
+                    : null;
         }
         if (data.abortedTransactions() != null && !data.abortedTransactions().isEmpty()) {
             omitAbortedBatches();

@@ -52,8 +52,10 @@ final class BatchCompressor {
             return codec == CompressionType.LZ4 || codec == CompressionType.ZSTD
                     ? INSTANCE.get().compressRecords(records, codec, buffer)
                     : compressWithNewState(records, codec, buffer);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (IOException | RuntimeException e) {
+            // The LZ4 stream may still hold bytes of this batch, which must not reach the next one.
+            INSTANCE.remove();
+            throw new IllegalStateException("Compressing a batch with " + codec + " failed: " + e, e);
         }
     }
 

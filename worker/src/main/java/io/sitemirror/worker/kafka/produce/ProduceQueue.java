@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.runtime.DaemonThreads;
+import io.sitemirror.worker.runtime.PartitionFaultException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -71,7 +72,12 @@ final class ProduceQueue {
             ProduceBatch batch,
             AppendListener listener) {
         Append compressRecords() {
-            return new Append(partition, leaderEpoch, knownEnd, continuity, batch.compressRecords(), listener);
+            try {
+                return new Append(partition, leaderEpoch, knownEnd, continuity, batch.compressRecords(), listener);
+            } catch (RuntimeException e) {
+                // The event loop encodes the batch again, and rejects it if that fails too.
+                return this;
+            }
         }
     }
 
@@ -155,8 +161,20 @@ final class ProduceQueue {
             return true;
         }
 
-        private void encodeAppend(Append append) {
+        /** Adds the batch to the request's data, or rejects it and returns false. */
+        private boolean encodeAppend(Append append) {
             TopicIdPartition partition = append.partition();
+            ByteBuffer buffer =
+                    batchBuffer.slice(batchBuffer.position(), append.batch().maxSize());
+            batchBuffer.position(batchBuffer.position() + buffer.capacity());
+            MemoryRecords records;
+            try {
+                records = MemoryRecords.readableRecords(append.batch().encoder().apply(buffer));
+            } catch (RuntimeException fault) {
+                KafkaException error = PartitionFaultException.logAndWrap(partition.topicPartition(), fault);
+                eventLoop.execute(() -> append.listener().onRejected(error));
+                return false;
+            }
             TopicProduceData topic = topics.get(partition.topicId());
             if (topic == null) {
                 topic = new TopicProduceData().setName(partition.topic()).setTopicId(partition.topicId());
@@ -164,14 +182,11 @@ final class ProduceQueue {
                 data.topicData().add(topic);
             }
 
-            ByteBuffer buffer =
-                    batchBuffer.slice(batchBuffer.position(), append.batch().maxSize());
-            batchBuffer.position(batchBuffer.position() + buffer.capacity());
             topic.partitionData()
                     .add(new PartitionProduceData()
                             .setIndex(partition.partition())
-                            .setRecords(MemoryRecords.readableRecords(
-                                    append.batch().encoder().apply(buffer))));
+                            .setRecords(records));
+            return true;
         }
 
         void compressAndSend() {
@@ -262,7 +277,12 @@ final class ProduceQueue {
         private void send() {
             sentNanos = eventLoop.getNanoTime();
             batchBuffer = allocateBuffer(Math.toIntExact(size));
-            appends.values().forEach(this::encodeAppend);
+            appends.values().removeIf(append -> !encodeAppend(append));
+            if (appends.isEmpty()) {
+                releaseBuffers();
+                releaseConnection();
+                return;
+            }
             // The broker's timeout is the shorter one, so that it reports the partitions that did replicate.
             data.setAcks((short) -1).setTimeoutMs(brokers.getRequestTimeoutMs() / 2);
             brokers.send(brokerId, connectionIndex, ProduceRequest.builder(data), this::onResponse, this::onFailure);

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.fetch.GuardedLogReader;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogListener;
@@ -9,6 +10,8 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.FaultBoundary;
+import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
@@ -24,6 +27,7 @@ import org.apache.kafka.common.errors.InvalidMetadataException;
 /** The lookups, header scans and timers of one partition, which are cancelled together and share one problem. */
 public final class PartitionReader {
     private static final String PROBLEM_KIND = "offset_lookup_failed";
+    private static final Duration FAULT_BACKOFF = Duration.ofSeconds(10);
 
     /** Receives the result of {@link #scanHeaders}. */
     public interface HeaderListener {
@@ -128,7 +132,9 @@ public final class PartitionReader {
                     PROBLEM_KIND,
                     partition.topicPartition().toString(),
                     "Reading offsets or headers fails with " + error + ".",
-                    "Check the partition's log and the worker's Read and Describe permissions on the topic.");
+                    error instanceof PartitionFaultException
+                            ? PartitionFaultException.FIX
+                            : "Check the partition's log and the worker's Read and Describe permissions on the topic.");
         }
     }
 
@@ -154,6 +160,8 @@ public final class PartitionReader {
         private final int maxLeaderEpoch;
         private final CopiedBatchFilter filter;
         private final HeaderListener listener;
+        private final LogReader guardedReader =
+                new GuardedLogReader(reader, new FaultBoundary(scheduler, this::onFault));
         private long endOffset;
         private long cursorStartOffset;
 
@@ -166,7 +174,8 @@ public final class PartitionReader {
 
         void openCursor(long offset) {
             cursorStartOffset = offset;
-            register(reader.openCursor(partition, LogPosition.ofOffset(offset), IsolationLevel.READ_UNCOMMITTED, this));
+            register(guardedReader.openCursor(
+                    partition, LogPosition.ofOffset(offset), IsolationLevel.READ_UNCOMMITTED, this));
         }
 
         @Override
@@ -219,7 +228,7 @@ public final class PartitionReader {
 
         /** Returns whether the scan is suspended for a lookup, after which it continues at {@code offset}. */
         private boolean identifyProducer(LogBatch batch, long offset) {
-            Cancellable lookup = filter.identifyProducer(reader, partition, batch, this::onError, () -> {
+            Cancellable lookup = filter.identifyProducer(guardedReader, partition, batch, this::onError, () -> {
                 finish();
                 openCursor(offset);
             });
@@ -241,6 +250,16 @@ public final class PartitionReader {
                     }
                 }
             }
+        }
+
+        /** A finished scan has passed its result to code that other partitions share, so its exception is not confined. */
+        private void onFault(RuntimeException fault) {
+            if (!operations.contains(this)) {
+                throw fault;
+            }
+            finish();
+            reportProblem(PartitionFaultException.logAndWrap(partition.topicPartition(), fault));
+            register(scheduler.schedule(FAULT_BACKOFF, this::abort));
         }
 
         private void abort() {

@@ -30,7 +30,9 @@ final class EpochFence implements Cancellable {
 
     private void findProducerStates(long endOffset) {
         operation = scope.findProducerStates(states -> writer.awaitIdentity(
-                () -> cancelled, () -> startScanIfEpochIsUnused(states, endOffset), scope.onError()));
+                () -> cancelled,
+                scope.boundary().guardTask(() -> startScanIfEpochIsUnused(states, endOffset)),
+                scope.onError()));
     }
 
     private void startScanIfEpochIsUnused(Map<Long, ProducerState> states, long endOffset) {

@@ -113,7 +113,11 @@ public final class FenceScan extends LogScan {
                 scope.appender(),
                 () -> {
                     markerCommitted = true;
-                    scope.context().syncs.findStoredTail(scope.appender().getPartition(), this::readTail);
+                    scope.context()
+                            .syncs
+                            .findStoredTail(
+                                    scope.appender().getPartition(),
+                                    stored -> scope.boundary().runTask(() -> readTail(stored)));
                 },
                 scope.onError()));
     }
@@ -340,7 +344,7 @@ public final class FenceScan extends LogScan {
                     .getBackfillWriter(primary.producerId(), plan.lastPredecessorEpoch() + 1 - epochDistance);
             writer.awaitIdentity(
                     this::isCancelled,
-                    () -> {
+                    scope.boundary().guardTask(() -> {
                         ProducerIdentity identity = writer.getIdentity();
                         // Obtaining epoch 0 here means that no session has it.
                         if (tail.removeUnfencedProducer(identity.producerId())
@@ -350,7 +354,7 @@ public final class FenceScan extends LogScan {
                             }
                         }
                         selectBackfillWriters(epochDistance + 1, selected, lastChunk);
-                    },
+                    }),
                     scope.onError());
         } else if (selected.isEmpty()) {
             onLogEnd(lastChunk);

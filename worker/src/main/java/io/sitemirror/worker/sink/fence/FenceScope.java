@@ -1,9 +1,11 @@
 package io.sitemirror.worker.sink.fence;
 
+import io.sitemirror.worker.kafka.fetch.GuardedLogReader;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.FaultBoundary;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
@@ -13,8 +15,10 @@ import org.apache.kafka.common.KafkaException;
  * One partition within one session.
  *
  * @param onError receives failures that are being retried
+ * @param boundary runs the timers and callbacks of the partition
  */
-public record FenceScope(ProducerSession session, PartitionAppender appender, Consumer<KafkaException> onError) {
+public record FenceScope(
+        ProducerSession session, PartitionAppender appender, Consumer<KafkaException> onError, FaultBoundary boundary) {
     public FenceContext context() {
         return session.getContext();
     }
@@ -24,9 +28,12 @@ public record FenceScope(ProducerSession session, PartitionAppender appender, Co
         session.restartProducerSession(appender.getPartition().topicPartition() + " " + event);
     }
 
+    LogReader getReader() {
+        return new GuardedLogReader(context().reader, boundary);
+    }
+
     Cancellable findHighWatermark(Consumer<Long> onResult) {
-        return context()
-                .reader
+        return getReader()
                 .listOffsetByTopicId(
                         appender.getPartition(),
                         LogReader.LATEST_TIMESTAMP,
@@ -36,6 +43,6 @@ public record FenceScope(ProducerSession session, PartitionAppender appender, Co
     }
 
     Cancellable findProducerStates(Consumer<Map<Long, ProducerState>> onResult) {
-        return context().reader.findProducerStatesByTopicId(appender.getPartition(), onResult, onError);
+        return getReader().findProducerStatesByTopicId(appender.getPartition(), onResult, onError);
     }
 }

@@ -132,7 +132,7 @@ public final class FencedLog implements AppendListener {
         this.scope = scope;
         this.problems = problems;
         this.listener = listener;
-        scheduler = scope.context().scheduler;
+        scheduler = scope.boundary();
         fenceWriters = new LinkedHashSet<>(fence.writers());
         primary = fence.plan().primary();
         producer = fence.producer();
@@ -245,6 +245,10 @@ public final class FencedLog implements AppendListener {
 
     @Override
     public void onAppended(long baseOffset) {
+        scope.boundary().runTask(() -> handleAcknowledgement(baseOffset));
+    }
+
+    private void handleAcknowledgement(long baseOffset) {
         if (closed) {
             return;
         }
@@ -266,6 +270,10 @@ public final class FencedLog implements AppendListener {
 
     @Override
     public void onRejected(KafkaException error) {
+        scope.boundary().runTask(() -> handleRejection(error));
+    }
+
+    private void handleRejection(KafkaException error) {
         if (closed) {
             return;
         }
@@ -305,8 +313,7 @@ public final class FencedLog implements AppendListener {
         long lastOperationNanos = operationStartNanos;
         if (pendingBatch == null && nowNanos - lastOperationNanos > IDLE_LOOKUP_INTERVAL.toNanos()) {
             // The result only starts a scan, so it needs neither the topic ID nor an error report.
-            endLookup = scope.context()
-                    .reader
+            endLookup = scope.getReader()
                     .listOffset(
                             scope.appender().getPartition().topicPartition(),
                             LogReader.LATEST_TIMESTAMP,

@@ -118,8 +118,7 @@ abstract class LogScan implements LogListener, Cancellable {
 
     final void openCursor(LogPosition position) {
         atLogEnd = false;
-        setRead(scope.context()
-                .reader
+        setRead(scope.getReader()
                 .openCursor(scope.appender().getPartition(), position, IsolationLevel.READ_UNCOMMITTED, this));
     }
 
@@ -142,7 +141,7 @@ abstract class LogScan implements LogListener, Cancellable {
     }
 
     private void startMarkerTimeout(MarkerWriter writer, Backoff timeout) {
-        missingMarkers.put(writer, scope.context().scheduler.schedule(timeout.getDelay(), () -> {
+        missingMarkers.put(writer, scope.boundary().schedule(timeout.getDelay(), () -> {
             // The marker may be among the entries that a slow read has yet to deliver.
             if (atLogEnd
                     && scope.context().scheduler.getNanoTime() - writer.getProgressNanos()

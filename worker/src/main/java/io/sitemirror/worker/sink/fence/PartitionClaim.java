@@ -83,8 +83,7 @@ final class PartitionClaim implements Cancellable {
     private void scheduleAttempt() {
         operation.cancel();
         timer.cancel();
-        timer = scope.context()
-                .scheduler
+        timer = scope.boundary()
                 .schedule(markerTimeout.nextDelay().dividedBy(TIMEOUT_TO_BACKOFF_RATIO), this::startAttempt);
     }
 
@@ -92,7 +91,7 @@ final class PartitionClaim implements Cancellable {
      * Finds the primary producer ID, and then writes the marker of a transactional ID that has none in this partition.
      */
     private final class Attempt implements Cancellable {
-        private final Scheduler scheduler = scope.context().scheduler;
+        private final Scheduler scheduler = scope.boundary();
         private final int leaderEpoch;
         private final long endOffset;
         private final Map<Long, ProducerState> states;
@@ -180,7 +179,10 @@ final class PartitionClaim implements Cancellable {
                 writer = claimWriter;
                 timer.cancel();
                 timer = scheduler.schedule(markerTimeout.getDelay(), () -> checkProgress(claimWriter));
-                claimWriter.awaitIdentity(() -> ended, () -> startScan(claimWriter, primary), scope.onError());
+                claimWriter.awaitIdentity(
+                        () -> ended,
+                        scope.boundary().guardTask(() -> startScan(claimWriter, primary)),
+                        scope.onError());
             }
         }
 

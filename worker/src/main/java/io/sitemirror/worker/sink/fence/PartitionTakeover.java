@@ -91,7 +91,7 @@ public final class PartitionTakeover implements Cancellable {
                 scope.onError()
                         .accept(new OffsetOutOfRangeException("The copy has lost its adopted offsets %d to %d."
                                 .formatted(endOffset, adoptedEndOffset - 1)));
-                operation = scope.context().scheduler.schedule(ADOPTED_END_POLL_INTERVAL, this::checkAdoptedEnd);
+                operation = scope.boundary().schedule(ADOPTED_END_POLL_INTERVAL, this::checkAdoptedEnd);
             }
         });
     }
@@ -102,7 +102,7 @@ public final class PartitionTakeover implements Cancellable {
             startClaim();
         } else {
             startEpochFence();
-            timer = scope.context().scheduler.scheduleRepeatedly(PartitionClaim.COORDINATOR_TIMEOUT, () -> {
+            timer = scope.boundary().scheduleRepeatedly(PartitionClaim.COORDINATOR_TIMEOUT, () -> {
                 if (scope.session().getPrimaryWriter().hasIdentity()) {
                     timer.cancel();
                 } else if (scope.appender().findWriteError() == null) {
@@ -163,9 +163,9 @@ public final class PartitionTakeover implements Cancellable {
                         end.offset() - 1,
                         end.leaderEpoch(),
                         fence.tail().getCopiedEndOffset(),
-                        recorder -> {
+                        scope.boundary().guardCallback(recorder -> {
                             recovered = true;
                             listener.onRecovered(scope, fence, startNanos, recorder);
-                        });
+                        }));
     }
 }

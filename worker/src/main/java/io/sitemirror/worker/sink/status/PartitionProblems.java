@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink.status;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
@@ -214,7 +215,9 @@ public final class PartitionProblems {
     }
 
     private static String describeFix(Throwable cause) {
-        if (cause instanceof RecordTooLargeException) {
+        if (cause instanceof PartitionFaultException) {
+            return PartitionFaultException.FIX;
+        } else if (cause instanceof RecordTooLargeException) {
             return "Raise max.message.bytes of the origin topic; the copy follows it.";
         } else if (cause instanceof AuthorizationException) {
             return "In this site's cluster, grant the worker Read and Write on the topic, and Write on transactional IDs with the prefix __sitemirror.";

@@ -62,6 +62,36 @@ class LogContinuityIT {
         }
     }
 
+    @Test
+    void rejectsOnlyTheBatchWhoseEncodingFails() throws Exception {
+        try (EmbeddedKafka kafka = new EmbeddedKafka(1, Map.of());
+                Admin admin = kafka.createAdmin();
+                KafkaEventLoop eventLoop = new KafkaClients(kafka.getClientProperties()).startEventLoop("encoding")) {
+            Uuid topicId = TestTopics.createTopic(admin, PARTITION.topic(), 1).topicId();
+            ProduceQueue queue = new ProduceQueue(eventLoop, 0, true, 1);
+            StaleAppender appender =
+                    new StaleAppender(eventLoop, queue, new TopicIdPartition(topicId, PARTITION), new LogContinuity());
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> appender.appendRecord(0, KnownLogEnd.ANY).equals(0L));
+            CompletableFuture<Object> result = new CompletableFuture<>();
+            ProduceBatch faultyBatch =
+                    new ProduceBatch(new ProducerIdentity("", 7, (short) 0), 1, 1, 100, true, buffer -> {
+                        throw new IllegalStateException("injected fault");
+                    });
+
+            eventLoop.execute(() -> queue.add(new ProduceQueue.Append(
+                    appender.partition(),
+                    0,
+                    KnownLogEnd.ANY,
+                    appender.continuity(),
+                    faultyBatch,
+                    new CompletingListener(result, result::completeExceptionally))));
+
+            assertThat(result.get(20, TimeUnit.SECONDS)).asString().contains("injected fault");
+            assertThat(appender.appendRecord(1, KnownLogEnd.ANY)).isEqualTo(1L);
+        }
+    }
+
     /** Leaves what a power loss leaves of a log that was never flushed. */
     private static void restartWithEmptyLog(BrokerServer broker) throws Exception {
         broker.shutdown();

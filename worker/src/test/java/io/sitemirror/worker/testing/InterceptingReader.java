@@ -1,21 +1,20 @@
-package io.sitemirror.worker.source;
+package io.sitemirror.worker.testing;
 
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
-import io.sitemirror.worker.testing.ForwardingLogReader;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 
 /** Passes every chunk through {@code interceptor}. */
-final class InterceptingReader extends ForwardingLogReader {
+public final class InterceptingReader extends ForwardingLogReader {
     private final UnaryOperator<LogChunk> interceptor;
 
-    InterceptingReader(LogReader delegate, UnaryOperator<LogChunk> interceptor) {
+    public InterceptingReader(LogReader delegate, UnaryOperator<LogChunk> interceptor) {
         super(delegate);
         this.interceptor = interceptor;
     }
