@@ -81,7 +81,7 @@ P1 to P4, P6, P7 and the bounds on repeats held. The checkpoint age exceeded 10 
 
 ## Round 2
 
-The same scenarios, once each, at fcc0293. Later commits are not covered. The ten doctorings, applied to this round's
+The same scenarios, once each, at fcc0293. Later commits are not covered. The ten doctorings, applied to this check's
 first record, failed the corrected checker too.
 
 | | Links | Sites | Workers |
