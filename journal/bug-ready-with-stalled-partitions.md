@@ -12,4 +12,4 @@ Requiring `ignore=` for every dark site was rejected: the surviving sites would 
 
 **Test.** `ReadinessTest`, `HttpEndpointsIT.reportsHealthAndReadiness`
 
-**Cost and limits.** A paused topic keeps `/ready` at 503. If only the path between two of three sites is cut, each still leaves the other out, and names it.
+**Cost and limits.** A paused topic keeps `/ready` at 503. The cut of a single path was [fixed later](bug-ready-with-one-path-cut.md).

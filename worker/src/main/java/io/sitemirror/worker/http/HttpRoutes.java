@@ -117,10 +117,8 @@ final class HttpRoutes implements HttpHandler {
                 if (!patterns.isEmpty()) {
                     yield checkGroupReadiness(patterns, parseAccepted(uri, FailoverReport.DECISION_STATES));
                 }
-                Readiness readiness = new Readiness(
-                        status.collectSiteStatus().join(),
-                        getParameters(uri, "ignore"),
-                        parseAccepted(uri, EnumSet.allOf(Readiness.Condition.class)));
+                Readiness readiness = status.assessReadiness(
+                        getParameters(uri, "ignore"), parseAccepted(uri, EnumSet.allOf(Readiness.Condition.class)));
                 yield createReadinessResponse(readiness.getFailures(), readiness.getExclusions(), 503);
             }
             case "/status" -> Response.ofJson(status.collectSiteStatus().join());

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.http;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
@@ -10,6 +12,8 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Json;
+import io.sitemirror.worker.status.PeerTraffic;
+import io.sitemirror.worker.status.Readiness;
 import io.sitemirror.worker.status.SiteAggregator;
 import io.sitemirror.worker.status.SiteAggregator.LinkBudget;
 import io.sitemirror.worker.status.SiteStatus;
@@ -22,20 +26,38 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the reports of a site's workers over {@link Service#STATUS}, without contacting brokers or other sites.
+ * Collects the reports of a site's workers over {@link Service#STATUS}, without contacting brokers. Only
+ * readiness can involve other sites.
  *
- * <p>Wire format: a request is a version byte (1) and a scope byte (0 worker, 1 site, 2 nothing); the response is JSON.
+ * <p>Wire format: a request is a version byte (1) and a scope byte (0 worker, 1 site, 2 nothing, 3 the worker's
+ * connected sites); the response is JSON.
  */
 public final class StatusService {
     private static final byte[] WORKER_REQUEST = {1, 0};
     private static final byte[] SITE_REQUEST = {1, 1};
     private static final byte[] PING_REQUEST = {1, 2};
+    private static final byte[] CONNECTIONS_REQUEST = {1, 3};
     private static final Duration WORKER_TIMEOUT = Duration.ofMillis(800);
+    private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration MAX_PEER_RESPONSE_AGE = Duration.ofSeconds(1);
+
+    record Connections(@JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> sites) {}
+
+    private record PeerResponse(@Nullable Set<String> connectedSites, long receivedNanos) {}
+
+    /** Concurrent requests share a response, because all applications of a site may ask for readiness at once. */
+    private final Map<String, PeerResponse> peerResponses = new ConcurrentHashMap<>();
 
     private final String site;
     private final ObservableValue<MirrorConfig> config;
@@ -74,6 +96,9 @@ public final class StatusService {
         Requests.serve(transport, Service.STATUS, executor, (peerSite, request) -> {
             if (Arrays.equals(request, PING_REQUEST)) {
                 return CompletableFuture.completedFuture(Json.encode(Map.of()));
+            }
+            if (Arrays.equals(request, CONNECTIONS_REQUEST)) {
+                return CompletableFuture.completedFuture(Json.encode(listConnections()));
             }
             if (!peerSite.equals(site)) {
                 throw new IOException("Site " + peerSite + " may not read the status of site " + site);
@@ -122,6 +147,63 @@ public final class StatusService {
                                         reports.containsKey(worker)))
                                 .toList(),
                         List.copyOf(reports.values())));
+    }
+
+    /** Blocks until the local workers and, if a site is unreachable, those of the reachable sites have answered. */
+    Readiness assessReadiness(List<String> ignoredSites, Set<Readiness.Condition> acceptedConditions) {
+        SiteStatus status = collectSiteStatus().join();
+        Readiness readiness = new Readiness(status, ignoredSites, acceptedConditions);
+        if (readiness.hasPresumedDarkSites()) {
+            status.peers().stream()
+                    .filter(peer -> peer.connectionCount() > 0 && !ignoredSites.contains(peer.site()))
+                    .forEach(peer -> readiness.checkPeerConnections(peer.site(), getConnectedSites(peer.site())));
+        }
+        return readiness;
+    }
+
+    private Connections listConnections() {
+        return new Connections(reporter.createReport().current().traffic().stream()
+                .filter(traffic -> traffic.connectionCount() > 0)
+                .map(PeerTraffic::site)
+                .collect(Collectors.toSet()));
+    }
+
+    private @Nullable Set<String> getConnectedSites(String peer) {
+        return peerResponses
+                .compute(
+                        peer,
+                        (unused, cached) -> cached != null
+                                        && System.nanoTime() - cached.receivedNanos() < MAX_PEER_RESPONSE_AGE.toNanos()
+                                ? cached
+                                : new PeerResponse(fetchConnectedSites(peer), System.nanoTime()))
+                .connectedSites();
+    }
+
+    /** Returns null if no worker of {@code peer} answers. */
+    private @Nullable Set<String> fetchConnectedSites(String peer) {
+        SiteAssignment assignment = membership.getAssignments().get().get(peer);
+        List<WorkerInfo> workers = assignment == null ? List.of() : assignment.workers();
+        Queue<Connections> responses = new ConcurrentLinkedQueue<>();
+        CompletableFuture.allOf(workers.stream()
+                        .map(worker ->
+                                requestConnections(peer, worker.address()).thenAccept(responses::add))
+                        .toArray(CompletableFuture[]::new))
+                .exceptionally(unreachableWorkerFailure -> null)
+                .join();
+        return responses.isEmpty()
+                ? null
+                : responses.stream()
+                        .flatMap(response -> response.sites().stream())
+                        .collect(Collectors.toSet());
+    }
+
+    /** An earlier release closes the connection. Its response to a ping lists no site, so the presumption then stands. */
+    private CompletableFuture<Connections> requestConnections(String peer, HostPort address) {
+        return Requests.send(transport, peer, address, Service.STATUS, CONNECTIONS_REQUEST, PEER_TIMEOUT)
+                .exceptionallyCompose(failure -> failure instanceof TimeoutException
+                        ? CompletableFuture.failedFuture(failure)
+                        : pingWorker(transport, peer, address, PEER_TIMEOUT))
+                .thenApply(json -> decode(json, Connections.class));
     }
 
     List<LinkBudget> getLinkBudgets() {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether groups can move to a site with few repeats; see {@code journal/readiness.md}. */
 public final class Readiness {
@@ -24,6 +25,7 @@ public final class Readiness {
 
     private final List<String> failures = new ArrayList<>();
     private final List<String> exclusions = new ArrayList<>();
+    private final List<String> presumedDarkSites = new ArrayList<>();
     private final Set<Condition> acceptedConditions;
 
     /** Assesses the positions and records from all sites except {@code ignoredSites}. */
@@ -42,6 +44,9 @@ public final class Readiness {
                         + " is dark, add ignore=" + flow.origin() + ".");
             } else {
                 exclusions.add("Site " + flow.origin() + " is unreachable; its positions and records are not awaited.");
+                if (!ignoredSites.contains(flow.origin())) {
+                    presumedDarkSites.add(flow.origin());
+                }
             }
             excludedSites.add(flow.origin());
         }
@@ -66,6 +71,28 @@ public final class Readiness {
     /** Returns what is not current, but no longer delays readiness. */
     public List<String> getExclusions() {
         return exclusions;
+    }
+
+    /** Returns whether an unreachable site is left out, which the reachable ones must confirm. */
+    public boolean hasPresumedDarkSites() {
+        return !presumedDarkSites.isEmpty();
+    }
+
+    /**
+     * Adds a failure for each presumed dark site that {@code peer} reaches, since its groups may still be running.
+     *
+     * @param connectedSites the sites to which {@code peer} is connected, or null if it did not answer
+     */
+    public void checkPeerConnections(String peer, @Nullable Set<String> connectedSites) {
+        for (String site : presumedDarkSites) {
+            if (connectedSites == null) {
+                failures.add("Site " + peer + " has not confirmed that " + site + " is dark. If it is, add ignore="
+                        + site + ".");
+            } else if (connectedSites.contains(site)) {
+                failures.add("Site " + site + " is running: " + peer + " reaches it, but this site does not."
+                        + " To start anyway, add ignore=" + site + ".");
+            }
+        }
     }
 
     /** Of only two sites, the one that was running when the contact ended counts as the survivor. */
