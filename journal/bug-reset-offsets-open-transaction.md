@@ -12,5 +12,15 @@
 
 **Cost.** None.
 
-**Open.** An independent test showed the same in a copy: its end counts as complete while an origin transaction holds back earlier records, and the group received 801 of them.
-Not attempted. The command would need the origin's high watermark, which no request returns. Running it at the origin is exact.
+## In a copy
+
+An independent test showed the same in a copy: its end counts as complete while an origin transaction holds back earlier records, and the group received 801 of them.
+
+**Fix.** A digest request can ask for high watermarks. `OpenTransactionWaiter` waits until the last stable offsets have reached them, and the copies must then be complete as of that moment.
+
+**Wrong guess.** That "complete until the requested time" suffices if no transaction is open now. One that was open at that time and has ended since releases records that a lagging copy lacks.
+Exempting times more than 15 minutes before that was rejected, because brokers can raise `transaction.max.timeout.ms`.
+
+**Tests.** `ResetOffsetsIT.refusesTheEndOfACopyUntilTheOpenTransactionOfItsOriginHasEnded`, `OpenTransactionWaiterTest`
+
+**Cost.** A reset to the end of a copy needs `--allow-incomplete` in a backlog, with a dark or earlier origin, and if a transaction with only later records stays open for 10 s.

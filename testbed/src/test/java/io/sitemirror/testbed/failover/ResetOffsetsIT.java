@@ -33,6 +33,28 @@ class ResetOffsetsIT extends NorthTopicFixture {
     }
 
     @Test
+    void refusesTheEndOfACopyUntilTheOpenTransactionOfItsOriginHasEnded() throws Exception {
+        topic.awaitLog(EAST, LAST_VALUE);
+        try (Producer<String, String> producer = topic.createProducer(Map.of("transactional.id", topic.name))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(topic.createRecord("earlier")).get();
+            Instant time = Instant.ofEpochMilli(System.currentTimeMillis() + 1);
+
+            resetOffsets(EAST, time, 1);
+            assertThat(group.fetchCommit(EAST)).isNull();
+
+            producer.commitTransaction();
+            resetOffsets(EAST, time, 0);
+            producer.beginTransaction();
+            producer.send(topic.createRecord("later")).get();
+            producer.commitTransaction();
+        }
+
+        group.consumeAt(EAST, LAST_VALUE + 2, LAST_VALUE + 3);
+    }
+
+    @Test
     void refusesAGroupThatRunsAtAnotherSiteUntilItHasStopped() throws Exception {
         try (Consumer<String, String> consumer = group.joinAt(NORTH)) {
             expectValues(consumer, 0, 50);

@@ -8,13 +8,18 @@ import io.sitemirror.worker.kafka.TimestampSearch;
 import io.sitemirror.worker.status.Table;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.verify.CopyVerifier;
+import io.sitemirror.worker.verify.DigestService;
+import io.sitemirror.worker.verify.OpenTransactionWaiter;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.OffsetDateTime;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
@@ -35,6 +40,8 @@ import picocli.CommandLine.Option;
         description =
                 "Move a stopped group to the first records at or after a time. Unlike Kafka's own lookup, this is exact in copies.")
 final class ResetOffsetsCommand implements Callable<Integer> {
+    private static final Duration ORIGIN_REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
     record PartitionOffset(String topic, int partition, long offset) {}
 
     record Report(boolean executed, List<PartitionOffset> offsets) {}
@@ -136,27 +143,35 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         long timestampMs = time.toInstant().toEpochMilli();
         Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
         Map<TopicPartition, Long> offsets = TimestampSearch.findOffsets(consumer, partitions, timestampMs);
-        Set<String> endedCopies = partitions.stream()
+        List<TopicPartition> endedCopies = partitions.stream()
                 .filter(partition ->
                         requireNonNull(offsets.get(partition)) >= requireNonNull(endOffsets.get(partition)))
-                .map(TopicPartition::topic)
-                .filter(topic -> site.getOtherSites().stream().anyMatch(origin -> topic.startsWith(origin + ".")))
-                .collect(Collectors.toSet());
+                .filter(partition -> site.getOtherSites().stream()
+                        .anyMatch(origin -> partition.topic().startsWith(origin + ".")))
+                .toList();
         if (allowIncomplete || endedCopies.isEmpty()) {
             return offsets;
         }
         try (WorkerClient workers = new WorkerClient(site)) {
+            Map<String, List<TopicPartition>> origins = findOriginPartitions(site, endedCopies);
+            CopyVerifier.Origin connection = DigestService.connectThrough(
+                    workers.getTransport(), site.name(), workers.findWorker(site.name()), ORIGIN_REQUEST_TIMEOUT);
+            for (Map.Entry<String, List<TopicPartition>> origin : origins.entrySet()) {
+                new OpenTransactionWaiter(origin.getKey(), connection, CompletenessWaiter.DEFAULT_TIMEOUT)
+                        .waitUntilStable(origin.getValue());
+            }
+            // A transaction that has just ended can release records of any earlier time.
             Set<String> incompleteOrigins = new CompletenessWaiter(
                             workers::fetchStatus, CompletenessWaiter.DEFAULT_TIMEOUT)
-                    .findIncompleteOrigins(findOrigins(site, endedCopies), time.toInstant());
+                    .findIncompleteOrigins(origins.keySet(), Instant.now());
             if (!incompleteOrigins.isEmpty()) {
-                throw new IOException("The copies from " + String.join(", ", incompleteOrigins)
-                        + " are not known to be complete until then.");
+                throw new IOException(
+                        "The copies from " + String.join(", ", incompleteOrigins) + " are not known to be complete.");
             }
         } catch (IOException e) {
             throw new IOException(
                     "Nothing was changed, because a copy has no record at or after " + time + ". " + e.getMessage()
-                            + " Wait until 'sitemirror status' shows that time, or run the command at the origin."
+                            + " Repeat the command when 'sitemirror status' shows no lag, or run it at the origin."
                             + " With --allow-incomplete, the group also receives the earlier records that arrive later.",
                     e);
         }
@@ -164,15 +179,22 @@ final class ResetOffsetsCommand implements Callable<Integer> {
     }
 
     /** The lag of a flow says nothing about a copy that is no longer part of it. */
-    private static Set<String> findOrigins(LocalSite site, Set<String> copyNames) throws IOException {
+    private static Map<String, List<TopicPartition>> findOriginPartitions(
+            LocalSite site, List<TopicPartition> copyPartitions) throws IOException {
         TopicCatalog catalog = site.readCatalog();
-        Set<String> origins = new HashSet<>();
-        for (String name : copyNames) {
+        Map<String, List<TopicPartition>> origins = new TreeMap<>();
+        for (TopicPartition partition : copyPartitions) {
+            String name = partition.topic();
             RemoteTopic copy = catalog.remoteTopics().get(name);
             if (copy == null || !copy.exported()) {
                 throw new IOException("Topic " + name + " does not follow an origin, so it may lack earlier records.");
             }
-            origins.add(copy.origin().site());
+            List<TopicPartition> originPartitions =
+                    origins.computeIfAbsent(copy.origin().site(), unused -> new ArrayList<>());
+            // A recreated origin can have fewer partitions than its copy.
+            if (partition.partition() < copy.origin().partitionCount()) {
+                originPartitions.add(new TopicPartition(copy.origin().name(), partition.partition()));
+            }
         }
         return origins;
     }

@@ -25,7 +25,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.IsolationLevel;
 
 /**
  * Serves {@link Service#DIGESTS}. A command asks a worker of its own site, which forwards the request to the origin, so
@@ -69,10 +68,16 @@ public final class DigestService implements AutoCloseable {
 
     /** Returns the origin as a command reaches it: through the worker of {@code site} at {@code address}. */
     public static CopyVerifier.Origin connectThrough(Transport transport, String site, HostPort address) {
+        return connectThrough(transport, site, address, TIMEOUT);
+    }
+
+    /** Like the other {@code connectThrough}, with a {@code timeout} for each request. */
+    public static CopyVerifier.Origin connectThrough(
+            Transport transport, String site, HostPort address, Duration timeout) {
         return request -> {
             try {
                 return DigestResponse.parseFrom(
-                        Requests.send(transport, site, address, Service.DIGESTS, request.toByteArray(), TIMEOUT)
+                        Requests.send(transport, site, address, Service.DIGESTS, request.toByteArray(), timeout)
                                 .join());
             } catch (CompletionException e) {
                 throw new IOException("worker " + address + " failed: " + e.getCause(), e);
@@ -116,9 +121,7 @@ public final class DigestService implements AutoCloseable {
             topics.keySet().removeIf(name -> !config.get().hasFlow(site, peerSite, name));
             return CompletableFuture.supplyAsync(
                     () -> OriginDigests.answerRequest(
-                                    request,
-                                    topics,
-                                    () -> new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED))
+                                    request, topics, isolation -> new BrokerRangeReader(clients, isolation))
                             .toByteArray(),
                     readerThread);
         }

@@ -14,7 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /** The origin's answer to one {@link DigestRequest}. */
@@ -45,7 +46,9 @@ final class OriginDigests implements RangeReader.RecordHandler {
 
     /** Reads the requested ranges, but only those of {@code exportedTopics}. Blocks. */
     static DigestResponse answerRequest(
-            DigestRequest request, Map<String, OriginTopic> exportedTopics, Supplier<RangeReader> readerFactory) {
+            DigestRequest request,
+            Map<String, OriginTopic> exportedTopics,
+            Function<IsolationLevel, RangeReader> readerFactory) {
         OriginDigests digests = new OriginDigests();
         List<RangeState> states =
                 request.getRangesList().stream().map(RangeState::new).toList();
@@ -57,7 +60,12 @@ final class OriginDigests implements RangeReader.RecordHandler {
                 digests.exportedRanges.put(new TopicPartition(topic.name(), partition), state);
             }
         }
-        try (RangeReader reader = readerFactory.get()) {
+        if (request.getHighWatermarks()) {
+            try (RangeReader reader = readerFactory.apply(IsolationLevel.READ_UNCOMMITTED)) {
+                reader.getLogRanges(digests.exportedRanges.keySet()).forEach(digests::setHighWatermark);
+            }
+        }
+        try (RangeReader reader = readerFactory.apply(IsolationLevel.READ_COMMITTED)) {
             Map<TopicPartition, OffsetRange> ranges = reader.getLogRanges(digests.exportedRanges.keySet());
             ranges.replaceAll(digests::intersectWithRequest);
             reader.readRanges(ranges, digests);
@@ -65,6 +73,10 @@ final class OriginDigests implements RangeReader.RecordHandler {
         return DigestResponse.newBuilder()
                 .addAllResults(states.stream().map(RangeState::buildResult).toList())
                 .build();
+    }
+
+    private void setHighWatermark(TopicPartition partition, OffsetRange log) {
+        Objects.requireNonNull(exportedRanges.get(partition)).result.setHighWatermark(log.endOffset());
     }
 
     private OffsetRange intersectWithRequest(TopicPartition partition, OffsetRange log) {

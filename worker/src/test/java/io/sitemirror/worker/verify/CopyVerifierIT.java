@@ -264,8 +264,8 @@ class CopyVerifierIT {
     void revealsNothingAboutUnexportedTopic() throws Exception {
         copyRecords("value", 0, 1);
 
-        VerificationReport report = verifyAgainst(request -> OriginDigests.answerRequest(
-                request, Map.of(), () -> new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED)));
+        VerificationReport report = verifyAgainst(request ->
+                OriginDigests.answerRequest(request, Map.of(), isolation -> new BrokerRangeReader(clients, isolation)));
 
         assertThat(List.of(report.getIdenticalRecords(), report.getUncomparableRecords(), report.getTrailingOffsets()))
                 .containsExactly(0L, 2L, 0L);
@@ -406,9 +406,7 @@ class CopyVerifierIT {
 
     private static CopyVerifier.Origin createOrigin(KafkaClients clients, OriginTopic topic) {
         return request -> OriginDigests.answerRequest(
-                request,
-                Map.of(topic.name(), topic),
-                () -> new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED));
+                request, Map.of(topic.name(), topic), isolation -> new BrokerRangeReader(clients, isolation));
     }
 
     private VerificationReport verifyAgainst(CopyVerifier.Origin origin) throws InterruptedException {

@@ -52,7 +52,8 @@ public class DigestMessageFuzzTest {
     }
 
     private static DigestResponse answerRequest(DigestRequest request) {
-        return OriginDigests.answerRequest(request, Map.of("", TOPIC, TOPIC.name(), TOPIC), InMemoryRangeReader::new);
+        return OriginDigests.answerRequest(
+                request, Map.of("", TOPIC, TOPIC.name(), TOPIC), isolation -> new InMemoryRangeReader());
     }
 
     private static VerificationReport applyResults(List<DigestResult> results) {
