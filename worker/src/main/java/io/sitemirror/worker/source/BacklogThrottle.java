@@ -12,12 +12,12 @@ import java.time.Duration;
  */
 final class BacklogThrottle {
     static final long MIN_BYTES_PER_SECOND = 1 << 20;
+    static final Duration FLOOR_INTERVAL = Duration.ofSeconds(5);
 
     private static final double DECREASE_PER_SECOND = 0.5;
     private static final double INCREASE_PER_SECOND = 1.2;
-    private static final long FLOOR_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
-    /** Keeps the floor low during a connection's first import, and while new streams raise the backlog's estimate. */
+    /** Keeps the floor low during a connection's first import, and steady during a burst. */
     private static final double MAX_FLOOR_FACTOR = 1.5;
 
     private double bytesPerSecond = Double.POSITIVE_INFINITY;
@@ -29,21 +29,17 @@ final class BacklogThrottle {
 
     private long updateNanos;
     private long intervalStartNanos;
-    private long intervalBacklogFetchBytes;
-    private long intervalLiveFetchBytes;
-
-    /** The backlog at the start of the interval, or -1 in the first. */
-    private long previousBacklogBytes = -1;
+    private double intervalLaggingWriteBytes;
+    private double intervalTotalWriteBytes;
+    private long fetchedBytes;
+    private long fetchedOffsetCount;
 
     BacklogThrottle(long nowNanos) {
         updateNanos = nowNanos;
         intervalStartNanos = nowNanos;
     }
 
-    void updateLimit(boolean positionsBehind, long backlogBytes, long nowNanos) {
-        if (nowNanos - intervalStartNanos >= FLOOR_INTERVAL_NANOS) {
-            updateFloor(backlogBytes, nowNanos);
-        }
+    void updateLimit(boolean positionsBehind, long nowNanos) {
         double elapsedSeconds = (nowNanos - updateNanos) / 1e9;
         updateNanos = nowNanos;
         recentBytesPerSecond *= Math.exp(-elapsedSeconds);
@@ -65,26 +61,33 @@ final class BacklogThrottle {
     void recordBacklogFetch(long size) {
         availableBytes -= size;
         recentBytesPerSecond += size;
-        intervalBacklogFetchBytes += size;
     }
 
-    void recordLiveFetch(long size) {
-        intervalLiveFetchBytes += size;
+    void recordChunkSize(long size, long offsetCount) {
+        fetchedBytes += size;
+        fetchedOffsetCount += offsetCount;
     }
 
-    private void updateFloor(long backlogBytes, long nowNanos) {
-        if (previousBacklogBytes >= 0) {
-            long laggingWriteBytes = Math.max(0, intervalBacklogFetchBytes + backlogBytes - previousBacklogBytes);
-            long totalWriteBytes = laggingWriteBytes + intervalLiveFetchBytes;
-            double requiredBytesPerSecond =
-                    1e9 * (laggingWriteBytes + totalWriteBytes) / (nowNanos - intervalStartNanos);
-            floorBytesPerSecond = Math.max(
-                    Math.max(MIN_BYTES_PER_SECOND, floorBytesPerSecond / MAX_FLOOR_FACTOR),
-                    Math.min(requiredBytesPerSecond, floorBytesPerSecond * MAX_FLOOR_FACTOR));
-        }
-        previousBacklogBytes = backlogBytes;
-        intervalBacklogFetchBytes = 0;
-        intervalLiveFetchBytes = 0;
+    double getMeanBytesPerOffset() {
+        return (double) fetchedBytes / Math.max(1, fetchedOffsetCount);
+    }
+
+    /** Accounts for {@code size} bytes that producers have written to the partition of a stream. */
+    void recordWrite(double size, boolean lagging) {
+        intervalTotalWriteBytes += size;
+        intervalLaggingWriteBytes += lagging ? size : 0;
+    }
+
+    /** Must be called every {@link #FLOOR_INTERVAL}. */
+    void updateFloor(long nowNanos) {
+        double requiredBytesPerSecond = 1e9
+                * (intervalLaggingWriteBytes + intervalTotalWriteBytes)
+                / Math.max(1, nowNanos - intervalStartNanos);
+        floorBytesPerSecond = Math.max(
+                Math.max(MIN_BYTES_PER_SECOND, floorBytesPerSecond / MAX_FLOOR_FACTOR),
+                Math.min(requiredBytesPerSecond, floorBytesPerSecond * MAX_FLOOR_FACTOR));
+        intervalLaggingWriteBytes = 0;
+        intervalTotalWriteBytes = 0;
         intervalStartNanos = nowNanos;
     }
 }

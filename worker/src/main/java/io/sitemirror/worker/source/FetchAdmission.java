@@ -48,8 +48,12 @@ final class FetchAdmission {
         throttle = new BacklogThrottle(scheduler.getNanoTime());
     }
 
-    void updateThrottle(boolean positionsBehind, long backlogBytes) {
-        throttle.updateLimit(positionsBehind, backlogBytes, scheduler.getNanoTime());
+    BacklogThrottle getThrottle() {
+        return throttle;
+    }
+
+    void updateThrottle(boolean positionsBehind) {
+        throttle.updateLimit(positionsBehind, scheduler.getNanoTime());
         scheduleAdmission();
     }
 
@@ -76,8 +80,6 @@ final class FetchAdmission {
     void onFetched(OutboundStream stream, long size) {
         if (backlogFetches.remove(stream)) {
             throttle.recordBacklogFetch(size);
-        } else {
-            throttle.recordLiveFetch(size);
         }
         if (endReservation(stream)) {
             averageFetchBytes += (size - averageFetchBytes) / SMOOTHING_SAMPLE_COUNT;

@@ -66,6 +66,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
     private final StreamHealth health;
     private final BacklogEstimator.StreamBacklog backlog;
     private final DeliveredOffset deliveredOffset;
+    private final WriteMeter writeMeter;
     private State state = State.NOT_EXPORTED;
     private @Nullable Long unresolvedTimestampMs;
     private @Nullable RecordFingerprint unvalidatedRecord;
@@ -103,6 +104,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
         FeedPosition start = subscribe.getPosition();
         buffer = new StreamBuffer(id, new LogPosition(start.getLeaderEpoch(), start.getOffset()), this::onInvalidBatch);
         deliveredOffset = new DeliveredOffset(start.getOffset());
+        writeMeter = new WriteMeter(context.reader(), partition, admission.getThrottle());
         health = new StreamHealth(context.problems(), partition.topicPartition() + " to " + targetSite);
     }
 
@@ -137,6 +139,12 @@ final class OutboundStream implements ValidatingCursor.Listener {
     /** Returns the estimated unsent bytes if the last fetch did not reach the end of the log, otherwise 0. */
     long getBacklogBytes() {
         return lagging ? backlog.getBytes() : 0;
+    }
+
+    void measureWrites() {
+        if (lagging && cursor != null) {
+            writeMeter.lookUpEndOffset();
+        }
     }
 
     void setPriority(int newPriority) {
@@ -239,7 +247,9 @@ final class OutboundStream implements ValidatingCursor.Listener {
                 buffer.getSize(),
                 chunk.lastStableOffset() - chunk.nextPosition().offset(),
                 (double) size / Math.max(1, offsetCount));
+        boolean wasLagging = lagging;
         lagging = chunk.nextPosition().offset() < chunk.lastStableOffset();
+        writeMeter.recordChunk(size, offsetCount, chunk.lastStableOffset(), wasLagging || lagging);
         if (size > 0) {
             sender.addReadyStream(this);
         }
@@ -348,6 +358,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
     private void stopReading() {
         state = State.NOT_EXPORTED;
         pendingOpen.cancel();
+        writeMeter.reset();
         if (cursor != null) {
             cursor.cancel();
             cursor = null;

@@ -31,6 +31,7 @@ final class SourceSession {
     private final LiveStreamDeferral deferral;
     private final FrameSender sender;
     private final Cancellable heartbeatTimer;
+    private final Cancellable floorTimer;
     private long lastStreamId;
     private boolean targetPositionsBehind;
 
@@ -47,6 +48,7 @@ final class SourceSession {
             updateThrottle();
             sender.requestHeartbeat();
         });
+        floorTimer = context.scheduler().scheduleRepeatedly(BacklogThrottle.FLOOR_INTERVAL, this::updateThrottleFloor);
     }
 
     void handleRequest(FeedRequest request) throws ProtocolException {
@@ -95,13 +97,19 @@ final class SourceSession {
 
     void close() {
         heartbeatTimer.cancel();
+        floorTimer.cancel();
         streams.values().forEach(OutboundStream::close);
         sender.close();
     }
 
     private void updateThrottle() {
         admission.updateThrottle(
-                targetPositionsBehind || context.positionsBehind().getAsBoolean(), sender.getBacklogBytes());
+                targetPositionsBehind || context.positionsBehind().getAsBoolean());
+    }
+
+    private void updateThrottleFloor() {
+        admission.getThrottle().updateFloor(context.scheduler().getNanoTime());
+        streams.values().forEach(OutboundStream::measureWrites);
     }
 
     private void refreshStream(OutboundStream stream, Map<String, Integer> priorityCache) {

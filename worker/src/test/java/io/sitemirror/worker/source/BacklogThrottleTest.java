@@ -3,8 +3,10 @@ package io.sitemirror.worker.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.source.DataLaneFixture.Subscriber;
+import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,6 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BacklogThrottleTest {
     private static final byte[] VALUE = new byte[20_000];
     private static final int MIN_RECORDS_PER_SECOND = (int) (BacklogThrottle.MIN_BYTES_PER_SECOND / VALUE.length);
+    private static final int SKEWED_PARTITION_COUNT = 1000;
+    private static final int SKEWED_RECORDS_PER_SECOND = 250;
 
     private final DataLaneFixture lane = new DataLaneFixture(new Random(1), UnaryOperator.identity());
     private boolean targetPositionsBehind;
@@ -66,6 +70,40 @@ class BacklogThrottleTest {
         long producedCount = produceForSeconds(30);
         long backlog = lane.getLog("orders", 0).getEndOffset() - subscriber.timestamps.size();
         assertThat(previousBacklog - backlog).isBetween(producedCount * 8 / 10, producedCount * 12 / 10);
+    }
+
+    /** Most partitions then wait for a fetch for minutes, so fetches do not show how fast their producers write. */
+    @Test
+    void recoveryOfManySkewedPartitionsTakesAboutAsLongAsTheOutage() {
+        int outageSeconds = 120;
+        lane.createExportedTopic("events", SKEWED_PARTITION_COUNT);
+        Random random = new Random(1);
+        for (int second = 0; second < outageSeconds; second++) {
+            appendSkewedRecords(random);
+        }
+        targetPositionsBehind = true;
+        List<Subscriber> subscribers = IntStream.range(0, SKEWED_PARTITION_COUNT)
+                .mapToObj(partition -> lane.subscribe("events", partition))
+                .toList();
+        int recoverySeconds = outageSeconds * 11 / 10 + 60;
+        for (int second = 0; second < recoverySeconds; second++) {
+            appendSkewedRecords(random);
+            lane.advanceMillis(1000);
+        }
+        int receivedCount = subscribers.stream()
+                .mapToInt(subscriber -> subscriber.timestamps.size())
+                .sum();
+        assertThat((outageSeconds + recoverySeconds) * SKEWED_RECORDS_PER_SECOND - receivedCount)
+                .as("backlog after %d s", recoverySeconds)
+                .isLessThan(SKEWED_RECORDS_PER_SECOND);
+    }
+
+    /** Writes the records of one second. A partition's share is inversely proportional to its rank. */
+    private void appendSkewedRecords(Random random) {
+        for (int index = 0; index < SKEWED_RECORDS_PER_SECOND; index++) {
+            int rank = (int) Math.pow(SKEWED_PARTITION_COUNT, random.nextDouble());
+            lane.appendRecords("events", rank * 617 % SKEWED_PARTITION_COUNT, 1, VALUE);
+        }
     }
 
     /** Writes to both partitions, and returns the record count. */
