@@ -15,7 +15,12 @@ final class BacklogThrottle {
     static final Duration FLOOR_INTERVAL = Duration.ofSeconds(5);
 
     private static final double DECREASE_PER_SECOND = 0.5;
-    private static final double INCREASE_PER_SECOND = 1.2;
+
+    /** A low limit rises by the maximum factor, a medium one by the step, and a high one by the minimum factor. */
+    private static final double INCREASE_STEP_BYTES = 384 << 10;
+
+    private static final double MAX_INCREASE_PER_SECOND = 1.2;
+    private static final double MIN_INCREASE_PER_SECOND = 1.05;
 
     /** Keeps the floor low during a connection's first import, and steady during a burst. */
     private static final double MAX_FLOOR_FACTOR = 1.5;
@@ -45,7 +50,7 @@ final class BacklogThrottle {
         recentBytesPerSecond *= Math.exp(-elapsedSeconds);
         double adjustedBytesPerSecond = positionsBehind
                 ? Math.min(recentBytesPerSecond, bytesPerSecond * Math.pow(DECREASE_PER_SECOND, elapsedSeconds))
-                : bytesPerSecond * Math.pow(INCREASE_PER_SECOND, elapsedSeconds);
+                : bytesPerSecond * Math.pow(getIncreasePerSecond(), elapsedSeconds);
         // After a long pause of the process, the product of no limit and the decrease is NaN.
         bytesPerSecond = adjustedBytesPerSecond > floorBytesPerSecond ? adjustedBytesPerSecond : floorBytesPerSecond;
         availableBytes = Double.isInfinite(bytesPerSecond)
@@ -89,5 +94,10 @@ final class BacklogThrottle {
         intervalLaggingWriteBytes = 0;
         intervalTotalWriteBytes = 0;
         intervalStartNanos = nowNanos;
+    }
+
+    private double getIncreasePerSecond() {
+        return Math.max(
+                MIN_INCREASE_PER_SECOND, Math.min(1 + INCREASE_STEP_BYTES / bytesPerSecond, MAX_INCREASE_PER_SECOND));
     }
 }

@@ -3,8 +3,10 @@ package io.sitemirror.worker.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.source.DataLaneFixture.Subscriber;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +59,25 @@ class BacklogThrottleTest {
                 .isLessThan(20 * MIN_RECORDS_PER_SECOND);
         lane.advanceMillis(12_000);
         assertThat(lagging.timestamps).hasSize(3000);
+    }
+
+    /** The age of positions shows an overload about 5 s after its start. */
+    @Test
+    void highLimitRisesByLessThanAThirdInFiveSeconds() {
+        BacklogThrottle throttle = new BacklogThrottle(0);
+        List<Long> highRates = new ArrayList<>();
+        for (int second = 1; second <= 60 && highRates.size() <= 5; second++) {
+            throttle.updateLimit(second == 1, TimeUnit.SECONDS.toNanos(second));
+            long fetchedBytes = 0;
+            while (throttle.allowsFetch(0)) {
+                throttle.recordBacklogFetch(VALUE.length);
+                fetchedBytes += VALUE.length;
+            }
+            if (fetchedBytes > 8 * BacklogThrottle.MIN_BYTES_PER_SECOND) {
+                highRates.add(fetchedBytes);
+            }
+        }
+        assertThat((double) highRates.get(5) / highRates.get(0)).isBetween(1.2, 1.33);
     }
 
     @Test
