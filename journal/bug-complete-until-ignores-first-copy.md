@@ -13,4 +13,4 @@ Rejected: the last copied record's timestamp, which producers choose; and a flag
 **Test.** `TakeoverStatusTest.lagIsUnknownUntilANewCopyHasCaughtUpAlsoAfterATakeover`
 
 **Cost and limits.** The lag is briefly unknown at each new topic and rebalance, and for the rest of a backlog in which a topic appears. A topic that is included while its worker still catches up after a takeover keeps the stored time.
-`sitemirror_lag_seconds` and the retention margin count from the start of the copy.
+The metrics were [fixed later](bug-first-copy-metrics.md).

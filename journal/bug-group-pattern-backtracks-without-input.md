@@ -12,6 +12,9 @@ Rejected: RE2/J, which lacks the lookaheads of the documented syntax; and insert
 
 **Open.** Java cannot cancel the abandoned match, which takes a core until it ends or the worker restarts. The patterns of the configuration file remain unbounded, because a filter has no safe answer after a timeout.
 
-**Test.** `GroupMatcherTest`
+**Failed attempt.** With transparent bounds and without anchoring bounds, a lookaround calls `length()`, which the selector can count. That saw all 2^24 paths of the pattern above with 24 groups.
+It saw only 8 calls for `billing`, 24 times `(|)` and `x`, and 2 for a pattern that ends in `^`: a failure at the input's end or at an anchor calls nothing.
+
+**Test.** `GroupMatcherTest`, whose `matchThatBacktracksWithoutReadingEndsAtTheLimit` is expected to fail.
 
 **Cost.** One thread per query with a pattern.

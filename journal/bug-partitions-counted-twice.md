@@ -6,6 +6,10 @@ Partly open. **Found by** the [fourth independent check](independent-promise-che
 
 **Fix.** A report names its assignment's generation, and the sums leave out earlier ones. Their shards count as unreported, so the stored lag applies.
 
-**Open.** For up to 0.5 s after a worker has received a new assignment, its sink's snapshot still counts the former shards. `/ready` is 503 and the backlog unknown meanwhile, so only the partition counts can be wrong. Not attempted.
+For up to 0.5 s after a new assignment, a sink's snapshot also counted its former shards. The sink now publishes one as soon as it has applied an assignment, which costs one pass over its partitions per rebalance.
 
-**Test.** `TakeoverStatusTest.partitionsOfAWorkerWithAnEarlierAssignmentAreNotCountedTwice`
+**Open.** Until every worker has received and applied an assignment, the sums can omit or repeat shards. `/ready` is 503 and the backlog unknown meanwhile.
+Reports have no figures per shard: summing all of them gave the original bug, and omitting the earlier ones gives this one. Reports per shard were not attempted.
+
+**Test.** `TakeoverStatusTest.partitionsOfAWorkerWithAnEarlierAssignmentAreNotCountedTwice`, `FlowSummaryTest.partitionsAreNotCountedAfterTheirRevocation`.
+`TakeoverStatusTest.partitionsOfAWorkerThatAwaitsItsAssignmentAreCounted` is expected to fail.

@@ -11,12 +11,14 @@ import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.PeerTraffic;
 import io.sitemirror.worker.status.SiteAggregator.LinkBudget;
+import io.sitemirror.worker.status.StoredAges;
 import io.sitemirror.worker.status.WorkerReport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
@@ -38,7 +40,8 @@ final class MetricsPage {
         MetricsPage page = new MetricsPage(site);
         // The last assignment remains while the group coordinator is unavailable.
         page.addWorker(member && !report.problemCounts().containsKey("worker_group_unavailable"), report);
-        page.addFlows(report.current().flows());
+        StoredAges ages = report.current().storedAges();
+        page.addFlows(report.current().flows(), ages == null ? Set.of() : ages.firstCopyOrigins());
         page.addCheckpoints(report.current().checkpoints());
         page.addLinks(budgets, report.current().traffic());
         ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -78,7 +81,17 @@ final class MetricsPage {
                         Map.Entry::getValue);
     }
 
-    private void addFlows(List<FlowStatus> flows) {
+    /** A new partition that catches up within its first seconds does not count as lagging, and causes no spike. */
+    private static double getLagSeconds(FlowStatus flow, boolean firstCopy) {
+        return firstCopy && flow.catchUp().laggingPartitionCount() > 0 ? Double.POSITIVE_INFINITY : flow.lagMs() / 1e3;
+    }
+
+    private static double getMarginSeconds(FlowStatus flow, boolean firstCopy) {
+        long marginMs = Math.min(flow.retentionMarginMs(), firstCopy ? flow.recordMarginMs() : Long.MAX_VALUE);
+        return marginMs == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : marginMs / 1e3;
+    }
+
+    private void addFlows(List<FlowStatus> flows, Set<String> firstCopyOrigins) {
         new Series<>(flows, flow -> Labels.of("origin", flow.origin()))
                 .addGauge("partitions", "Partitions that the worker copies.", FlowStatus::partitionCount)
                 .addGauge(
@@ -97,14 +110,12 @@ final class MetricsPage {
                         flow -> flow.hasKnownBacklog() ? (double) flow.backlogRecords() : Double.NaN)
                 .addGauge(
                         "lag_seconds",
-                        "Time since the slowest partition was last known to be complete. Rises while nothing arrives.",
-                        flow -> flow.lagMs() / 1e3)
+                        "Time since the slowest partition was last known to be complete. Rises while nothing arrives. +Inf while a first copy is behind.",
+                        flow -> getLagSeconds(flow, firstCopyOrigins.contains(flow.origin())))
                 .addGauge(
                         "retention_margin_seconds",
-                        "Smallest origin retention time minus lag. Records can be lost below 0.",
-                        flow -> flow.retentionMarginMs() == Long.MAX_VALUE
-                                ? Double.POSITIVE_INFINITY
-                                : flow.retentionMarginMs() / 1e3);
+                        "Smallest origin retention time minus lag or, in a first copy, the age of its next record. Records can be lost below 0.",
+                        flow -> getMarginSeconds(flow, firstCopyOrigins.contains(flow.origin())));
     }
 
     private void addCheckpoints(List<CheckpointStatus> checkpoints) {

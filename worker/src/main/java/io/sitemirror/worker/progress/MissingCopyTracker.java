@@ -134,6 +134,7 @@ public final class MissingCopyTracker {
                     Math.max(lagMs, nowMs - exportsKnownMs),
                     flow.initialCopyPending() || missingCount > 0 || siteExports == null,
                     retentionMarginMs,
+                    flow.recordMarginMs(),
                     missingCount == 0
                             ? catchUp
                             : new CatchUpStatus(

@@ -6,6 +6,7 @@ import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.feed.FeedListener;
 import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.OriginFeed;
+import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
@@ -63,6 +64,9 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     private int headRecordIndex;
     private long size;
 
+    /** The timestamp of the last appended record or else the first received one, or -1. */
+    private long positionTimestampMs = -1;
+
     RecordQueue(
             OriginPartition origin,
             PartitionProblems problems,
@@ -112,6 +116,9 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             tombstones.checkBlock(block, receivedPosition.offset(), this);
         }
         receivedPosition = block.nextPosition();
+        if (positionTimestampMs < 0 && !block.records().isEmpty() && !hasCaughtUp()) {
+            positionTimestampMs = block.records().get(0).timestamp();
+        }
         size += block.size();
         originEnd.setKnownOffset(block.endOffset());
         addEntry(new Records(block));
@@ -324,7 +331,9 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                     baseOffset + acknowledgedCount++, records.getLeaderEpoch(index), records.getOffset(index));
             counters.addRecord(records.getDataSize(index));
             if (acknowledgedCount == recordCount) {
-                lastCopiedRecord = RecordFingerprint.of(block.nextPosition().topicId(), records.get(index));
+                OriginRecord lastRecord = records.get(index);
+                positionTimestampMs = lastRecord.timestamp();
+                lastCopiedRecord = RecordFingerprint.of(block.nextPosition().topicId(), lastRecord);
                 position = lastCopiedRecord.coordinates().getNextPosition();
             }
         }
@@ -347,6 +356,11 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             return records.block().records().getOffset(headRecordIndex);
         }
         return position == null ? -1 : position.offset();
+    }
+
+    /** Estimates the age of the next record to append by timestamps. Returns 0 if none is known. */
+    long getRecordAgeMs(long nowMs) {
+        return positionTimestampMs < 0 ? 0 : Math.max(0, nowMs - positionTimestampMs);
     }
 
     long getBacklogRecords(long nowNanos) {

@@ -115,6 +115,7 @@ final class SinkTask {
         if (assignment == null || !topics.loaded()) {
             return;
         }
+        boolean reassigned = reconciledAssignment != null && !assignment.equals(reconciledAssignment);
         reconciledAssignment = assignment;
         heldCopies = topics.remoteTopics().values().stream().filter(isHeld).collect(Collectors.toSet());
         assignment.sinkOwners().keySet().forEach(this::getCounters);
@@ -146,6 +147,9 @@ final class SinkTask {
                                 shard,
                                 claimsFirst))
                 .updatePartitions(partitions));
+        if (reassigned) {
+            publishStatus(context.scheduler().getNanoTime());
+        }
     }
 
     private void addOwnedPartitions(
@@ -208,6 +212,10 @@ final class SinkTask {
             }
         }
         logCompletedTakeover(nowNanos);
+        publishStatus(nowNanos);
+    }
+
+    private void publishStatus(long nowNanos) {
         status = countersByOrigin.keySet().stream()
                 .filter(config.get().sites()::containsKey)
                 .map(origin -> summarizeFlow(origin, nowNanos))
@@ -238,6 +246,8 @@ final class SinkTask {
         long backlogKnownNanos = nowNanos;
         long maxLagMs = 0;
         long retentionMarginMs = Long.MAX_VALUE;
+        long recordMarginMs = Long.MAX_VALUE;
+        long nowMs = context.scheduler().getCurrentTimeMillis();
         for (Map.Entry<SinkShardId, ShardWriter> shard : shards.entrySet()) {
             if (!shard.getKey().origin().equals(origin)) {
                 continue;
@@ -249,6 +259,11 @@ final class SinkTask {
                         || (settings.paused() && settings.topic().exported());
                 if (settings.retentionMs() != Long.MAX_VALUE && expected) {
                     retentionMarginMs = Math.min(retentionMarginMs, settings.retentionMs() - lagMs);
+                    if (!partition.getQueue().hasCaughtUp()) {
+                        recordMarginMs = Math.min(
+                                recordMarginMs,
+                                settings.retentionMs() - partition.getQueue().getRecordAgeMs(nowMs));
+                    }
                 }
                 if (expected) {
                     queues.add(partition.getQueue());
@@ -274,6 +289,7 @@ final class SinkTask {
                 maxLagMs,
                 !queues.stream().allMatch(RecordQueue::hasCaughtUp),
                 retentionMarginMs,
+                recordMarginMs,
                 catchUpTrackersByOrigin
                         .computeIfAbsent(origin, unused -> new CatchUpTracker(nowNanos))
                         .updateStatus(queues, nowNanos));

@@ -13,6 +13,7 @@ package io.sitemirror.worker.status;
  * @param lagMs time since the slowest partition was last known to be complete; it rises while nothing arrives
  * @param initialCopyPending whether a partition has not caught up since its takeover
  * @param retentionMarginMs the smallest origin retention time minus lag, or {@link Long#MAX_VALUE} if unlimited
+ * @param recordMarginMs the same by the timestamps of the next records, for partitions that have not caught up
  */
 public record FlowStatus(
         String origin,
@@ -26,8 +27,39 @@ public record FlowStatus(
         long lagMs,
         boolean initialCopyPending,
         long retentionMarginMs,
+        long recordMarginMs,
         CatchUpStatus catchUp) {
     private static final long MAX_BACKLOG_AGE_MS = 5_000;
+
+    /** Creates a status without a {@code recordMarginMs}. */
+    public FlowStatus(
+            String origin,
+            int partitionCount,
+            int activePartitionCount,
+            int blockedPartitionCount,
+            long copiedRecords,
+            long copiedBytes,
+            long backlogRecords,
+            long backlogAgeMs,
+            long lagMs,
+            boolean initialCopyPending,
+            long retentionMarginMs,
+            CatchUpStatus catchUp) {
+        this(
+                origin,
+                partitionCount,
+                activePartitionCount,
+                blockedPartitionCount,
+                copiedRecords,
+                copiedBytes,
+                backlogRecords,
+                backlogAgeMs,
+                lagMs,
+                initialCopyPending,
+                retentionMarginMs,
+                Long.MAX_VALUE,
+                catchUp);
+    }
 
     public boolean hasKnownBacklog() {
         return backlogAgeMs <= MAX_BACKLOG_AGE_MS;
@@ -68,6 +100,7 @@ public record FlowStatus(
                 newLagMs,
                 copyPending,
                 retentionMarginMs == Long.MAX_VALUE ? retentionMarginMs : retentionMarginMs - (newLagMs - lagMs),
+                recordMarginMs,
                 newCatchUp);
     }
 }

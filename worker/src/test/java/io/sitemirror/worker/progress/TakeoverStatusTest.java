@@ -2,6 +2,7 @@ package io.sitemirror.worker.progress;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
@@ -133,6 +134,33 @@ class TakeoverStatusTest {
                         .toList());
 
         assertThat(status.flows().get(0).partitionCount()).isEqualTo(CURRENT_FLOW.partitionCount());
+    }
+
+    /** Both workers keep their shards, and only the second has received the new assignment. */
+    @Test
+    void partitionsOfAWorkerThatAwaitsItsAssignmentAreCounted() {
+        assignShards(SELF, OTHER);
+        List<WorkerInfo> owners = List.of(SELF, OTHER);
+        Membership other = new StaticMembership("harbor", OTHER);
+        other.getAssignments()
+                .set(Map.of(
+                        "harbor",
+                        new SiteAssignment("harbor", 2, owners, SELF, owners, Map.of("north", owners), owners)));
+
+        SiteStatus status = SiteAggregator.aggregate(
+                "harbor",
+                List.of("north"),
+                List.of(),
+                List.of(new SiteStatus.Worker("a:1", true, true), new SiteStatus.Worker("b:1", false, true)),
+                Stream.of(tracker, new ProgressTracker("harbor", other, this::getStoredTime))
+                        .map(each -> each.adjustSample(createSample(List.of(CURRENT_FLOW)), NOW_MS))
+                        .map(sample -> new WorkerReport(sample, sample, Map.of(), List.of(), Map.of()))
+                        .toList());
+
+        KnownBug.expectFailure(
+                "partitions-counted-twice",
+                "but was: 3L",
+                () -> assertThat(status.flows().get(0).partitionCount()).isEqualTo(6));
     }
 
     @Test

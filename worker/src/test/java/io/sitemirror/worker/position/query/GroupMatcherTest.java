@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sitemirror.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.PatternSyntaxException;
@@ -21,6 +22,17 @@ class GroupMatcherTest {
         assertThatThrownBy(() -> matcher.selectGroups("(.*a){20}b", () -> List.of("a".repeat(60))))
                 .isInstanceOf(PatternSyntaxException.class)
                 .hasMessageContaining("backtracks");
+    }
+
+    /** The selector is the only means of ending a match. This one has 2^24 paths, which exceeds its limit of steps. */
+    @Test
+    void matchThatBacktracksWithoutReadingEndsAtTheLimit() {
+        GroupSelector selector = new GroupSelector("billing" + "(|)".repeat(24) + "x");
+
+        KnownBug.expectFailure(
+                "group-pattern-backtracks-without-input",
+                "to raise a throwable",
+                () -> assertThatThrownBy(() -> selector.test("billing")).isInstanceOf(PatternSyntaxException.class));
     }
 
     /** The pattern has 2^26 paths, none of which reads a character. */
