@@ -14,6 +14,9 @@ A site may also have exported nothing that it can get back: the group had only s
 The running group adopted that offset with an empty lineage, which was a false conflict. And its commits lacked the translated rewind. Such a translation now waits for the first import,
 and takes the lineage of the checkpoint that translates to exactly its offset. The first version missed that a takeover's markers move a translation at a copy's end. A replayed rewind is also no longer undone by the first checkpoint of a site that has not heard of it.
 
+A rewind on such a translation was still exported before the first import, without a start ID and with only its own run. The other sites took that for an independent start (seeds 87552, 44406 and 63832 at 59b552db).
+Its version now has a run counter of 1 for every site, which relates it to all of them and supersedes none. The test is `rewindOfATranslationIsNoConflictAfterTheLossOfTheState`.
+
 | Rejected on paper | Reason |
 |---|---|
 | Withhold exports until all sites have returned theirs | A first start looks the same, and two starting sites would wait for each other. It misses a restore, whose state is consistent. |

@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -139,6 +140,22 @@ class StateLossTest extends CommitScenario {
     }
 
     @Test
+    void rewindOfATranslationIsNoConflictAfterTheLossOfTheState() {
+        mesh.cutLink(north, east);
+        east.killWorkers();
+        east.commitPosition(GROUP, ORIGIN, 20);
+
+        deleteState(east, false);
+        mesh.advanceSeconds(5);
+        assertThat(harbor.getProblemKinds()).isEmpty();
+
+        commitAndWait(north, 110);
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+        assertPositions(20, 20, 20);
+    }
+
+    @Test
     void translatedRewindIsRecognizedAfterATakeoverHasAppendedMarkers() {
         east.setEndOffset(ORIGIN, 20);
         commitAndWait(north, 20);
@@ -211,6 +228,33 @@ class StateLossTest extends CommitScenario {
         mesh.advanceSeconds(15);
 
         assertPositions(900, 900, 900);
+    }
+
+    @Test
+    void restoredOriginRegainsItsLaterCommit() {
+        Backup backup = commitAndBackUp(north, 200);
+        commitAndWait(north, 900);
+
+        restoreBackup(backup);
+
+        KnownBug.expectFailure(
+                "lost-site-state",
+                "but was: 200L",
+                () -> assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(900));
+    }
+
+    @Test
+    void lostRewindSurvivesAConsumerThatStartsAtTheRestoredSiteBeforeTheImport() {
+        Backup backup = commitAndBackUp(east, 500);
+        commitAndWait(east, 20);
+
+        restoreBackup(backup, () -> east.joinGroup(GROUP, List.of(ORIGIN)), 3);
+        commitAndWait(east, 510);
+
+        KnownBug.expectFailure(
+                "lost-site-state",
+                "but was: 510L",
+                () -> assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(20));
     }
 
     private Backup commitAndBackUp(SimulatedSite site, long offset) {

@@ -169,6 +169,16 @@ public record CheckpointVersion(
                         site, kind, lineage, runs, passive, conflictSites, newDetails, legacyOverrideCount);
     }
 
+    /** Returns this version as one that continues an unknown run of one of {@code sites}, and so is unrelated to none. */
+    public CheckpointVersion continueUnknownRun(Set<String> sites) {
+        VersionVector newRuns = runs;
+        for (String other : sites) {
+            newRuns = newRuns.raiseCounter(other, 1);
+        }
+        return new CheckpointVersion(
+                site, kind, lineage, newRuns, passive, conflictSites, details, legacyOverrideCount);
+    }
+
     public CheckpointVersion toRetired() {
         return withKind(Kind.RETIRED, passive);
     }
