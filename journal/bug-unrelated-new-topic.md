@@ -17,5 +17,9 @@ They are inferred, so `failover` does not count their topics as read.
 
 **Cost.** Until the seed expires, a group that moves and then newly subscribes to that topic starts at its log start.
 
-**What remains.** Topics from before the outage that the group had not discovered, `assign()` groups, topics that appear during a takeover, and seeds beyond 2,000 per shard.
-`OpenPositionBugsTest.topicThatPrecedesAnOutageIsSeeded` shows the first.
+**Topics from before the outage** were added later, despite the rejection above, because a skip is worse than that load. A topic counts if it appeared within 315 s before the silence, and after
+the shard's owner had learned of the group. These seeds stop at 1,000 per shard, and the total rose from 2,000 to 3,000, so they displace none. The test is
+`seedsATopicThatTheGroupMayNotHaveDiscoveredBeforeItsSiteWentDark`. [Topics that appear during a takeover](bug-topic-appears-without-owner.md) count too.
+
+**What remains.** Seeds beyond those limits, a topic from before both a takeover and the outage, and `assign()` groups. No record tells which topics such a group will read, and without a move it starts at the end of a new topic too.
+`OpenPositionBugsTest.newTopicIsSeededForAnAssignGroupWhoseSiteIsDark` shows that.

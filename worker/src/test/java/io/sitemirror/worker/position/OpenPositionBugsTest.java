@@ -137,24 +137,52 @@ class OpenPositionBugsTest extends CommitScenario {
     }
 
     @Test
-    void topicThatPrecedesAnOutageIsSeeded() {
-        east.joinGroup(GROUP, List.of(ORIGIN));
+    void newTopicIsSeededForAnAssignGroupWhoseSiteIsDark() {
         commitAndWait(east, 200);
+        east.stopSite();
+        mesh.advanceSeconds(1);
+
         TopicCatalog catalog = north.catalog.get();
         Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
         OriginTopic origin = new OriginTopic("harbor", "audit", new Uuid(3, 3), 1, Map.of());
         copies.put("harbor.audit", new RemoteTopic(origin, "harbor.audit", origin.topicId(), 1, 1 << 20, true));
         north.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
-        mesh.advanceSeconds(10);
-
-        east.stopSite();
         mesh.advanceSeconds(15);
 
+        expectOffset("unrelated-new-topic", north, GROUP, new TopicPartition("harbor.audit", 0));
+    }
+
+    @Test
+    void groupWithThirtyThousandIdlePartitionsIsSeeded() {
+        mesh.sites.forEach(site -> site.setPartitionCount(30_000));
+        mesh.advanceSeconds(1);
+
+        north.joinGroup("other", List.of(ORIGIN));
+        north.commitPosition("other", ORIGIN, 5);
+        mesh.advanceSeconds(10);
+
+        expectOffset("seed-limit", east, "other", new TopicPartition("north.orders", 29_999));
+    }
+
+    @Test
+    void deletionDuringACutInWhichTheGroupRanAtItsFormerSiteIsFinal() {
+        mesh.isolateSite(harbor);
+        mesh.advanceSeconds(5);
+        runConsumer(north, ORIGIN, 200);
+        runConsumer(harbor, ORIGIN, 900);
+        deleteGroup(harbor);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        expectPosition("deletion-undone", harbor, -1, 200);
+    }
+
+    private static void expectOffset(String slug, SimulatedSite site, String group, TopicPartition partition) {
         expectFailure(
-                "unrelated-new-topic",
+                slug,
                 "not to be null",
-                () -> assertThat(north.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.audit", 0)))
-                        .isNotNull());
+                () -> assertThat(site.coordinator.fetchOffset(group, partition)).isNotNull());
     }
 
     private static void expectPosition(String slug, SimulatedSite site, long expected, long actual) {

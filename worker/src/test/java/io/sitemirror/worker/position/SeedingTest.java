@@ -16,6 +16,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions in which a group has no offset, because they are new or its offsets were deleted with a copy. */
@@ -45,6 +46,111 @@ class SeedingTest extends PositionScenario {
         east.catalog.set(catalog);
         mesh.advanceSeconds(3);
         assertThat(east.fetchPosition(GROUP, "east")).isZero();
+    }
+
+    @Test
+    void seedsANewOriginThatAppearsWhileNoWorkerRuns() {
+        TopicCatalog catalog = east.catalog.get();
+        east.catalog.set(new TopicCatalog(true, Map.of(), catalog.remoteTopics(), Map.of()));
+        mesh.advanceSeconds(12);
+
+        mesh.isolateSite(east);
+        east.killWorkers();
+        east.catalog.set(catalog);
+        east.restoreWorkers();
+        mesh.advanceSeconds(6);
+
+        assertThat(east.fetchPosition(GROUP, "east")).isZero();
+    }
+
+    @Test
+    void seedsAPartitionThatIsAddedBeforeAnyWorkerHasReadTheGroupsFirstCommit() {
+        east.killWorkers();
+        east.commitPosition("other", ORIGIN, 5);
+        mesh.sites.forEach(site -> site.setPartitionCount(2));
+
+        east.restoreWorkers();
+        mesh.advanceSeconds(6);
+
+        assertThat(mesh.sites).map(site -> fetchPosition(site, "other", 1)).containsOnly(0L);
+    }
+
+    @Test
+    void seedsATopicThatAppearsDuringATakeoverWhileTheGroupsSiteIsDark() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(east, 200);
+        east.stopSite();
+
+        north.killWorkers();
+        addCopies(north, "audit");
+        north.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertThat(north.coordinator.fetchOffset(GROUP, AUDIT)).isNotNull();
+    }
+
+    /** A consumer discovers a topic within {@code metadata.max.age.ms}, which is 300 s by default. */
+    @ParameterizedTest
+    @CsvSource({"10, true", "290, true", "330, false"})
+    void seedsATopicThatTheGroupMayNotHaveDiscoveredBeforeItsSiteWentDark(int topicAgeSeconds, boolean seeded) {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(east, 200);
+        addCopies(north, "audit");
+        mesh.advanceSeconds(topicAgeSeconds);
+
+        east.stopSite();
+        mesh.advanceSeconds(10);
+
+        assertThat(north.coordinator.fetchOffset(GROUP, AUDIT) != null).isEqualTo(seeded);
+    }
+
+    @Test
+    void outageSeedsNoTopicThatIsOlderThanTheGroup() {
+        addCopies(north, "audit");
+        mesh.advanceSeconds(2);
+        east.joinGroup("other", List.of(ORIGIN));
+        east.commitPosition("other", ORIGIN, 5);
+        mesh.advanceSeconds(2);
+
+        east.stopSite();
+        mesh.advanceSeconds(10);
+
+        assertThat(north.coordinator.fetchOffset("other", AUDIT)).isNull();
+    }
+
+    @Test
+    void seedsNoTopicWithASimilarNameForAnAssignGroup() {
+        TopicCatalog catalog = east.catalog.get();
+        east.catalog.set(new TopicCatalog(true, Map.of(), catalog.remoteTopics(), Map.of()));
+        mesh.advanceSeconds(2);
+        east.catalog.set(catalog);
+        mesh.advanceSeconds(3);
+
+        east.setPartitionCount(2);
+        addCopies(east, "orders-eu");
+        mesh.advanceSeconds(3);
+
+        assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.orders-eu", 0)))
+                .isNull();
+    }
+
+    @Test
+    void seedsEverySubscribedPartitionOfTwentyGroupsWithThreeThousandIdlePartitions() {
+        mesh.sites.forEach(site -> site.setPartitionCount(3_001));
+        mesh.advanceSeconds(1);
+        // With one or two shards, these groups share one.
+        List<String> groups = IntStream.range(0, 20)
+                .mapToObj(index -> "reader-" + index + index)
+                .toList();
+
+        for (String group : groups) {
+            north.joinGroup(group, List.of(ORIGIN));
+            north.commitPosition(group, ORIGIN, 5);
+        }
+        mesh.advanceSeconds(8);
+
+        assertThat(groups).map(group -> fetchPosition(east, group, 3_000)).containsOnly(0L);
+        assertThat(north.getProblemKinds()).isEmpty();
     }
 
     @Test

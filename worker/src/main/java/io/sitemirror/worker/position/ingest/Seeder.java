@@ -11,9 +11,11 @@ import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.PresumedSeeds;
 import io.sitemirror.worker.position.state.ShardState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,7 +45,13 @@ final class Seeder {
 
     private static final int MIN_PREFIX_LENGTH = 3;
     private static final Pattern TRAILING_DIGITS = Pattern.compile("[0-9]+$");
-    private static final int MAX_SEEDS_PER_SHARD = 20_000;
+    private static final int MAX_NEW_SEEDS_PER_GROUP = 20_000;
+
+    /** A seed of a subscribed partition costs no more than its commit would. This leaves half of the positions to commits. */
+    private static final int MAX_SEEDS_PER_SHARD = 250_000;
+
+    /** One new topic can cause inferred seeds for every group. */
+    private static final int MAX_INFERRED_SEEDS_PER_SHARD = 20_000;
 
     /** A group that needs no more seeds than this gets them even if other groups have exhausted the limit. */
     private static final int GUARANTEED_SEED_COUNT = 100;
@@ -65,7 +73,7 @@ final class Seeder {
 
     /** Seeds the queued groups, and passes each to {@code onSeeded}. */
     void seedGroups(Consumer<GroupState> onSeeded) {
-        Map<String, Integer> previousPartitionCounts = state.takePreviousPartitionCounts();
+        Map<String, Integer> previousPartitionCounts = state.knownTopics.takePreviousPartitionCounts();
         if (state.groupsToSeed.isEmpty()) {
             return;
         }
@@ -80,18 +88,7 @@ final class Seeder {
                     ? findSeeds(
                             group, findTopics(group, previousPartitionCounts, topicsByPattern), previousPartitionCounts)
                     : Map.of();
-            boolean exceeded =
-                    seeds.size() > GUARANTEED_SEED_COUNT && state.getSeedCount() + seeds.size() > MAX_SEEDS_PER_SHARD;
-            group.setExceededSeedLimit(
-                    exceeded
-                            ? "The group has no commit in " + seeds.size()
-                                    + " partitions. They get no start position, because one"
-                                    + " partition of __consumer_offsets is limited to " + MAX_SEEDS_PER_SHARD
-                                    + " seeds."
-                            : null);
-            if (!exceeded) {
-                seeds.forEach((partition, reason) -> seedPartition(group, partition, reason));
-            }
+            group.setExceededSeedLimit(addSeeds(group, seeds));
             if (group.included && hasCommit) {
                 state.presumedSeeds.findTopics(group).forEach(topic -> addPresumedSeeds(group, topic));
             }
@@ -99,9 +96,36 @@ final class Seeder {
         }
     }
 
-    private void addPresumedSeeds(GroupState group, String topic) {
-        for (int index = 0; !state.presumedSeeds.isFull(); index++) {
-            TopicPartition partition = new TopicPartition(topic, index);
+    /** Adds the {@code seeds} that the limits permit. Returns the description of an exceeded limit, or null. */
+    private @Nullable String addSeeds(GroupState group, Map<TopicPartition, Reason> seeds) {
+        if (seeds.size() > MAX_NEW_SEEDS_PER_GROUP) {
+            return describeLimit(seeds.size(), "one group is limited to " + MAX_NEW_SEEDS_PER_GROUP + " new seeds");
+        }
+        String shardLimit = "one partition of __consumer_offsets is limited to ";
+        if (seeds.size() > Math.max(GUARANTEED_SEED_COUNT, MAX_SEEDS_PER_SHARD - state.getSeedCount())) {
+            return describeLimit(seeds.size(), shardLimit + MAX_SEEDS_PER_SHARD + " seeds");
+        }
+        int inferredCount = Collections.frequency(seeds.values(), Reason.INFERRED);
+        boolean exceeded = inferredCount
+                > Math.max(GUARANTEED_SEED_COUNT, MAX_INFERRED_SEEDS_PER_SHARD - state.getInferredSeedCount());
+        seeds.forEach((partition, reason) -> {
+            if (!exceeded || reason != Reason.INFERRED) {
+                seedPartition(group, partition, reason);
+            }
+        });
+        return exceeded
+                ? describeLimit(inferredCount, shardLimit + MAX_INFERRED_SEEDS_PER_SHARD + " inferred seeds")
+                : null;
+    }
+
+    private static String describeLimit(int seedCount, String limit) {
+        return "The group has no commit in " + seedCount + " partitions. They get no start position, because " + limit
+                + ".";
+    }
+
+    private void addPresumedSeeds(GroupState group, PresumedSeeds.Topic topic) {
+        for (int index = 0; state.presumedSeeds.getSeedCount() < topic.maxSeedCount(); index++) {
+            TopicPartition partition = new TopicPartition(topic.name(), index);
             if (!state.getScope().includesPartition(partition)) {
                 return;
             }
@@ -130,6 +154,7 @@ final class Seeder {
         Map<String, Integer> commitCounts = new HashMap<>();
         Set<String> ownTopics = new HashSet<>();
         Set<String> patterns = new HashSet<>(group.getPatterns());
+        boolean subscribes = !group.getTopicsToSeed().isEmpty();
         for (PositionState position : group.positions.values()) {
             MergeResult merge = position.mergeVersions();
             String topic = position.partition.topic();
@@ -137,6 +162,7 @@ final class Seeder {
                 List<String> commitPatterns = merge.winners().get(0).details().patterns();
                 commitCounts.merge(topic, 1, Integer::sum);
                 if (commitPatterns != null) {
+                    subscribes = true;
                     patterns.addAll(commitPatterns);
                     topics.put(topic, Reason.INFERRED);
                 }
@@ -156,7 +182,7 @@ final class Seeder {
                 topics.put(topic, Reason.INFERRED);
             }
         }
-        if (patterns.isEmpty()) {
+        if (subscribes && patterns.isEmpty()) {
             findSimilarNewTopics(
                             Stream.concat(topics.keySet().stream(), group.getTopicsToSeed().stream()),
                             previousPartitionCounts)

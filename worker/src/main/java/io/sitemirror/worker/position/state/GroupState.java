@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.state;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.runtime.Scheduler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
@@ -36,6 +37,12 @@ public final class GroupState {
     /** When a local checkpoint last changed, or the group was loaded. */
     public long exportNanos;
 
+    /** When a new version of a checkpoint last arrived, or the group was loaded. */
+    public long versionImportNanos;
+
+    /** When this owner learned of the group. */
+    final long loadTimeMs;
+
     /** The topics of the last subscription that had members. It is not stored once the group is empty. */
     private Set<String> lastSubscribedTopics = Set.of();
 
@@ -59,9 +66,11 @@ public final class GroupState {
     /** All blocks with a lower index are full. */
     private int firstFreeBlockIndex;
 
-    public GroupState(String name, MirrorScope scope, long nowNanos) {
+    public GroupState(String name, MirrorScope scope, Scheduler clock) {
         this.name = name;
-        exportNanos = nowNanos;
+        loadTimeMs = clock.getCurrentTimeMillis();
+        exportNanos = clock.getNanoTime();
+        versionImportNanos = exportNanos;
         applyScope(scope);
     }
 

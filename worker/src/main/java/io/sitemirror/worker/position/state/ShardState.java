@@ -48,6 +48,7 @@ public final class ShardState {
     public final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
     public final CheckpointRecovery recovery = new CheckpointRecovery(this);
     public final PresumedSeeds presumedSeeds = new PresumedSeeds(this);
+    public final KnownTopics knownTopics = new KnownTopics(this);
     final ActiveSiteTracker activeSites = new ActiveSiteTracker(this);
     private final List<PositionState> versionsToStore = new ArrayList<>();
     private final List<PositionState> requiredStores = new ArrayList<>();
@@ -56,11 +57,7 @@ public final class ShardState {
     private final Scheduler clock;
     private final WaitingPositions waitingPositions;
     private final Set<PositionState> seededPositions = new HashSet<>();
-    private final Map<String, Integer> previousPartitionCounts = new HashMap<>();
-
-    /** When this shard learned of each topic that was created while it ran. */
-    private final Map<String, Long> creationTimesMs = new HashMap<>();
-
+    private final Set<PositionState> inferredSeedPositions = new HashSet<>();
     private final Map<String, Long> silenceStartsMs = new HashMap<>();
     private int positionCount;
     private boolean replayFinished;
@@ -113,21 +110,7 @@ public final class ShardState {
     /** Applies {@code newScope} and evaluates the positions that it can affect. */
     public void changeScope(MirrorScope newScope) {
         Set<String> changedTopics = newScope.findChangedTopics(scope);
-        for (String name : changedTopics) {
-            MirrorScope.Topic previous = scope.topics().get(name);
-            MirrorScope.Topic topic = newScope.topics().get(name);
-            if (topic == null) {
-                creationTimesMs.remove(name);
-            } else if (previous == null || !previous.localId().equals(topic.localId())) {
-                creationTimesMs.put(name, clock.getCurrentTimeMillis());
-                if (!topic.originSite().equals(scope.site())
-                        || !scope.excludedTopics().contains(name)) {
-                    previousPartitionCounts.put(name, 0);
-                }
-            } else if (topic.partitionCount() > previous.partitionCount()) {
-                previousPartitionCounts.putIfAbsent(name, previous.partitionCount());
-            }
-        }
+        knownTopics.recordChange(newScope, changedTopics);
         if (!newScope.groups().equals(scope.groups())
                 || !newScope.configuredSites().equals(scope.configuredSites())) {
             setScope(newScope);
@@ -135,7 +118,7 @@ public final class ShardState {
         }
         boolean hasAddedTopics = !scope.topics().keySet().containsAll(changedTopics);
         scope = newScope;
-        if (hasAddedTopics || !previousPartitionCounts.isEmpty()) {
+        if (hasAddedTopics || knownTopics.hasNewPartitions()) {
             groupsToSeed.addAll(groups.values());
         }
         positionsByPartition.forEach((partition, positions) -> {
@@ -150,7 +133,7 @@ public final class ShardState {
     }
 
     public GroupState getOrCreateGroup(String name) {
-        return groups.computeIfAbsent(name, unused -> new GroupState(name, scope, clock.getNanoTime()));
+        return groups.computeIfAbsent(name, unused -> new GroupState(name, scope, clock));
     }
 
     /** Returns null for a new group if the shard has too many. */
@@ -225,9 +208,7 @@ public final class ShardState {
                                     position.mergeVersions().winners())
                             : own.lineage());
         }
-        if (position.mergeVersions().getKind() == CheckpointVersion.Kind.SEED) {
-            seededPositions.add(position);
-        }
+        countSeed(position, position.mergeVersions());
     }
 
     public Set<TopicPartition> getPartitions() {
@@ -244,6 +225,7 @@ public final class ShardState {
         markChanged(position);
         position.group.removePosition(position);
         seededPositions.remove(position);
+        inferredSeedPositions.remove(position);
         recovery.removePosition(position);
         presumedSeeds.removeSeed(position);
         positionCount--;
@@ -299,7 +281,7 @@ public final class ShardState {
     }
 
     public boolean hasUnstoredChanges() {
-        return !blocksToStore.isEmpty() || !subscriptionsToStore.isEmpty();
+        return !blocksToStore.isEmpty() || !subscriptionsToStore.isEmpty() || knownTopics.isStoreDue();
     }
 
     /** Translates {@code position} again even if its value is unchanged. */
@@ -387,7 +369,7 @@ public final class ShardState {
         if (!topicId.equals(position.getLocalTopicId())) {
             if (position.getLocalTopicId() != null
                     && position.hasOwnCommit()
-                    && commit.timestampMs() <= creationTimesMs.getOrDefault(position.partition.topic(), -1L)) {
+                    && commit.timestampMs() <= knownTopics.getObservedCreationTimeMs(position.partition.topic())) {
                 return;
             }
             position.setLocalTopicId(topicId);
@@ -522,10 +504,23 @@ public final class ShardState {
             position.clearConflictEvidence();
             setUnclamped(position, null);
         }
+        countSeed(position, merge);
+    }
+
+    private void countSeed(PositionState position, MergeResult merge) {
         if (merge.getKind() == CheckpointVersion.Kind.SEED) {
-            seededPositions.add(position);
-        } else if (!seededPositions.isEmpty()) {
-            seededPositions.remove(position);
+            addSeed(position, merge.winners().get(0).passive());
+        } else if (!seededPositions.isEmpty() && seededPositions.remove(position)) {
+            inferredSeedPositions.remove(position);
+        }
+    }
+
+    private void addSeed(PositionState position, boolean inferred) {
+        seededPositions.add(position);
+        if (inferred) {
+            inferredSeedPositions.add(position);
+        } else {
+            inferredSeedPositions.remove(position);
         }
     }
 
@@ -569,6 +564,7 @@ public final class ShardState {
             }
             requireStore(position);
             groupsToSeed.add(position.group);
+            position.group.versionImportNanos = clock.getNanoTime();
         }
         CheckpointVersion own = position.hasOwnCommit() ? position.findVersion(scope.site()) : null;
         if (position.getCommittedOffset() != PositionState.NO_OFFSET
@@ -680,7 +676,7 @@ public final class ShardState {
         CheckpointVersion version = known.isEmpty()
                 ? CheckpointVersion.startRun(known, scope.site(), Lineage.ROOT, nowMs)
                 : CheckpointVersion.createAfter(known, scope.site(), Set.of(), nowMs);
-        seededPositions.add(position);
+        addSeed(position, inferred);
         position.setSeedDue(false);
         return internVersion(version.withKind(CheckpointVersion.Kind.SEED, inferred));
     }
@@ -701,7 +697,7 @@ public final class ShardState {
         } else if (!silenceStartsMs.containsKey(site)) {
             long startMs = clock.getCurrentTimeMillis() - silenceMs;
             silenceStartsMs.put(site, startMs);
-            if (!findTopicsCreatedSince(startMs).isEmpty()) {
+            if (presumedSeeds.hasTopics(startMs)) {
                 groupsToSeed.addAll(groups.values());
             }
         }
@@ -716,25 +712,12 @@ public final class ShardState {
         return scope.configuredSites().stream().anyMatch(silenceStartsMs::containsKey);
     }
 
-    List<String> findTopicsCreatedSince(long timeMs) {
-        return timeMs == Long.MAX_VALUE
-                ? List.of()
-                : creationTimesMs.entrySet().stream()
-                        .filter(entry -> entry.getValue() >= timeMs)
-                        .map(Map.Entry::getKey)
-                        .sorted()
-                        .toList();
-    }
-
     public int getSeedCount() {
         return seededPositions.size();
     }
 
-    /** Returns the former partition count of each topic that has appeared or grown since the last call. */
-    public Map<String, Integer> takePreviousPartitionCounts() {
-        Map<String, Integer> counts = Map.copyOf(previousPartitionCounts);
-        previousPartitionCounts.clear();
-        return counts;
+    public int getInferredSeedCount() {
+        return inferredSeedPositions.size();
     }
 
     public long getCurrentTimeMillis() {

@@ -20,6 +20,7 @@ import io.sitemirror.worker.proto.StoredPositionBlock;
 import io.sitemirror.worker.proto.StoredPositionBlock.Position;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.proto.StoredSubscription;
+import io.sitemirror.worker.proto.StoredTopics;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -50,6 +51,9 @@ public final class StateCodec {
         ShardState.drainQueue(state.blocksToStore).forEach(block -> records.add(encodeBlock(block, versions)));
         ShardState.drainQueue(state.subscriptionsToStore)
                 .forEach(key -> records.add(encodeSubscription(key.group(), key.key())));
+        if (state.knownTopics.isStoreDue()) {
+            records.add(createRecord(StoredCheckpointKey.newBuilder().setTopics(true), state.knownTopics.takeRecord()));
+        }
         records.add(createRecord(StoredCheckpointKey.newBuilder().setProgress(true), progress));
         return records;
     }
@@ -81,12 +85,15 @@ public final class StateCodec {
     private static StoredShardProgress restoreRecords(Map<ByteBuffer, ByteBuffer> records, ShardState state)
             throws IOException {
         StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
+        StoredTopics topics = null;
         Map<CheckpointGeneration, CheckpointVersion> versions = new HashMap<>();
         for (Map.Entry<ByteBuffer, ByteBuffer> record : records.entrySet()) {
             StoredCheckpointKey key = StoredCheckpointKey.parseFrom(skipVersion(record.getKey()));
             ByteBuffer value = skipVersion(record.getValue());
             if (key.hasProgress()) {
                 progress = StoredShardProgress.parseFrom(value);
+            } else if (key.hasTopics()) {
+                topics = StoredTopics.parseFrom(value);
             } else if (key.hasSubscription()) {
                 StoredSubscription stored = StoredSubscription.parseFrom(value);
                 GroupState group = state.getOrCreateGroup(key.getGroup());
@@ -121,6 +128,9 @@ public final class StateCodec {
                     state.finishRestore(position);
                 }
             }
+        }
+        if (topics != null) {
+            state.knownTopics.restoreRecord(topics);
         }
         return progress;
     }

@@ -1,0 +1,15 @@
+# The seed limit left subscribed partitions without a position
+
+**Found by** a review of the documented limits.
+
+**Symptom.** Of 20 groups in one shard that each left 3,000 subscribed partitions uncommitted, as librdkafka does with idle ones, 9 had no seeds at another site.
+
+**Cause.** One limit of 20,000 covered all seeds. It exists because one new topic can cause inferred seeds for every group. A subscribed partition's seed costs only what a Java consumer's commit of it would.
+
+**Fix.** That limit counts only inferred seeds, and exceeding it no longer withholds the group's other seeds. All seeds together may use half of a shard's positions.
+
+**Test.** `SeedingTest.seedsEverySubscribedPartitionOfTwentyGroupsWithThreeThousandIdlePartitions`; it failed before.
+
+**Cost.** The memory of up to 250,000 positions per shard, within the existing limit of 500,000.
+
+**What remains.** Memory is finite, so some limit must refuse positions; `position_limit_exceeded` reports it. `OpenPositionBugsTest.groupWithThirtyThousandIdlePartitionsIsSeeded` is expected to fail.
