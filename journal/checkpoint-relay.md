@@ -32,5 +32,4 @@ A regained offset is not refreshed. It would otherwise never expire, because the
 ## Limits
 
 - With two unreachable sites, neither is relayed. That matters from four sites on.
-- A rebuilt site exports the first checkpoint that it regains. If a site with a later one connects afterwards, the two
-  directions race, and the earlier checkpoint can win.
+- Two former limits are [fixed](bug-last-version-not-relayed.md): a version from the last 3 s, and peers that connect at different times.

@@ -3,10 +3,16 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checkpoints that their own site has lost or cannot send. */
 class CheckpointRelayTest extends PositionScenario {
@@ -86,6 +92,45 @@ class CheckpointRelayTest extends PositionScenario {
 
         assertThat(harbor.fetchPosition("created", ORIGIN)).isEqualTo(40);
         assertPositions(10, 10, 10);
+    }
+
+    @Test
+    void firstCommitAndRewindThatReachedOneSiteJustBeforeAnOutageReachTheOther() {
+        mesh.cutLink(north, harbor);
+        north.commitPosition("created", ORIGIN, 40);
+        north.commitPosition(GROUP, ORIGIN, 10);
+        mesh.advanceSeconds(1);
+
+        north.stopSite();
+        mesh.advanceSeconds(9);
+
+        assertThat(harbor.fetchPosition("created", ORIGIN)).isEqualTo(40);
+        assertPositions(10, 10, 10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"east, 900", "east, 10", "north, 900", "north, 10"})
+    void rebuiltSiteRegainsTheLaterCheckpointFromThePeerThatConnectsLast(String origin, long position) {
+        north.commitPosition(GROUP, origin, 200);
+        mesh.advanceSeconds(12);
+        east.killWorkers();
+        north.commitPosition(GROUP, origin, position);
+        mesh.advanceSeconds(2);
+
+        mesh.isolateSite(harbor);
+        east.restoreWorkers();
+        north.killWorkers();
+        north.catalog.set(new TopicCatalog(
+                true,
+                Map.of("orders", new OriginTopic("north", "orders", new Uuid(2, 2), 1, Map.of())),
+                north.catalog.get().remoteTopics(),
+                Map.of()));
+        rebuildNorth();
+        assertThat(north.fetchPosition(GROUP, origin)).isEqualTo(200);
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+
+        assertThat(mesh.sites).map(site -> site.fetchPosition(GROUP, origin)).containsOnly(position);
     }
 
     @Test

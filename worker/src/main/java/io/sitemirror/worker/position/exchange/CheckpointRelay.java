@@ -3,9 +3,12 @@ package io.sitemirror.worker.position.exchange;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.state.CheckpointRecovery;
+import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +23,28 @@ public final class CheckpointRelay {
 
     /** Returns the dark site of which {@code shard} may have later checkpoints than a target, or null. */
     public static @Nullable String findForwardedSite(ExchangeShard shard, String targetSite, long targetSilenceMs) {
-        String darkSite = shard.getDarkSite();
-        if (darkSite == null || darkSite.equals(targetSite) || targetSilenceMs <= MAX_SILENCE_DIFFERENCE_MS) {
-            return null;
-        }
+        String darkSite = findSharedDarkSite(shard, targetSite, targetSilenceMs);
         long silenceMs = shard.getMaxSilenceMs();
         return silenceMs == Long.MAX_VALUE || targetSilenceMs - silenceMs > MAX_SILENCE_DIFFERENCE_MS ? darkSite : null;
+    }
+
+    /**
+     * Returns the groups of which a target may lack a version although it lost the dark site at about the same time. P5
+     * permits an older offset, but without a first checkpoint or a rewind the group would skip records.
+     */
+    public static List<GroupState> findGroupsWithRecentVersions(ExchangeShard shard, long nowNanos) {
+        long silenceMs = shard.getMaxSilenceMs();
+        return shard.getState().groups.values().stream()
+                .filter(group ->
+                        TimeUnit.NANOSECONDS.toMillis(nowNanos - group.versionImportNanos) - MAX_SILENCE_DIFFERENCE_MS
+                                <= silenceMs)
+                .toList();
+    }
+
+    /** Returns the dark site of {@code shard} if the target has a silent site too, otherwise null. */
+    public static @Nullable String findSharedDarkSite(ExchangeShard shard, String targetSite, long targetSilenceMs) {
+        String darkSite = shard.getDarkSite();
+        return targetSite.equals(darkSite) || targetSilenceMs <= MAX_SILENCE_DIFFERENCE_MS ? null : darkSite;
     }
 
     /** Returns the checkpoint of {@code source} if it is current and not retired, otherwise null. */

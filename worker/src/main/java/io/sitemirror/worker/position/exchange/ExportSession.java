@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -43,8 +44,12 @@ public final class ExportSession implements ConnectionHandler {
     private static final int MIN_TABLE_SIZE_FOR_RESET = 100_000;
     private static final int MAX_SHARD_COUNT = 1 << 16;
 
+    /** The positions whose checkpoint of {@code darkSite} is still to be forwarded once. */
+    private record RecentVersions(String darkSite, Set<PositionState> positions) {}
+
     private final Map<ExchangeShard, Set<PositionState>> unsentPositions = new LinkedHashMap<>();
     private final Map<ExchangeShard, String> forwardedSites = new HashMap<>();
+    private final Map<ExchangeShard, RecentVersions> recentVersions = new HashMap<>();
     private final Connection connection;
     private final Scheduler clock;
     private final Runnable onSubscribed;
@@ -114,6 +119,7 @@ public final class ExportSession implements ConnectionHandler {
     public void sendUpdateIfDue() {
         unsentPositions.keySet().removeIf(shard -> !shard.isRunning());
         forwardedSites.keySet().retainAll(unsentPositions.keySet());
+        recentVersions.keySet().retainAll(unsentPositions.keySet());
         long nowNanos = clock.getNanoTime();
         boolean idle = unsentPositions.values().stream().allMatch(Set::isEmpty);
         if (!pollPending
@@ -165,8 +171,24 @@ public final class ExportSession implements ConnectionHandler {
         String site = CheckpointRelay.findForwardedSite(shard, connection.getPeerSite(), targetSilenceMs);
         if (shard.getDarkSite() == null) {
             forwardedSites.remove(shard);
-        } else if (site != null && !site.equals(forwardedSites.put(shard, site))) {
+            recentVersions.remove(shard);
+        } else if (site == null) {
+            queueRecentVersions(shard);
+        } else if (!site.equals(forwardedSites.put(shard, site))) {
             queueSnapshot(shard, targetShards);
+        }
+    }
+
+    private void queueRecentVersions(ExchangeShard shard) {
+        String darkSite = CheckpointRelay.findSharedDarkSite(shard, connection.getPeerSite(), targetSilenceMs);
+        if (darkSite != null && !recentVersions.containsKey(shard)) {
+            List<PositionState> positions =
+                    CheckpointRelay.findGroupsWithRecentVersions(shard, clock.getNanoTime()).stream()
+                            .filter(group -> isTargeted(group, targetShards))
+                            .flatMap(group -> group.positions.values().stream())
+                            .toList();
+            recentVersions.put(shard, new RecentVersions(darkSite, new HashSet<>(positions)));
+            Objects.requireNonNull(unsentPositions.get(shard)).addAll(positions);
         }
     }
 
@@ -198,6 +220,7 @@ public final class ExportSession implements ConnectionHandler {
     private boolean encodePositions(ExchangeShard shard) {
         MirrorScope scope = shard.getState().getScope();
         String forwardedSite = forwardedSites.get(shard);
+        RecentVersions recent = forwardedSite == null ? recentVersions.get(shard) : null;
         Set<PositionState> queue = Objects.requireNonNull(unsentPositions.get(shard));
         for (Iterator<PositionState> positions = queue.iterator(); positions.hasNext(); positions.remove()) {
             if (encoder.isFull()) {
@@ -219,6 +242,9 @@ public final class ExportSession implements ConnectionHandler {
                 encoder.addCheckpoint(position.group.name, origin, lost);
             }
             encodeRelayedCheckpoint(position, origin, forwardedSite);
+            if (recent != null && recent.positions().remove(position)) {
+                encodeRelayedCheckpoint(position, origin, recent.darkSite());
+            }
         }
         unsentPositions.remove(shard);
         unsentPositions.put(shard, queue);

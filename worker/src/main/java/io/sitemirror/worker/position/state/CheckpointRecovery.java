@@ -188,7 +188,9 @@ public final class CheckpointRecovery {
                 && outdated
                 && own.version().kind() != CheckpointVersion.Kind.SEED
                 && recovered.isAtOrAfter(own);
-        boolean isOrigin = state.getScope().isOrigin(position.partition);
+        // The topics of a rebuilt origin have new IDs, so they reuse no offset.
+        boolean isOrigin = state.getScope().isOrigin(position.partition)
+                && returned.position().topicId().equals(state.getScope().findLocalTopicId(position.partition));
         if (own != null && behind && isOrigin) {
             // A restored origin has other records at the offsets that it lost, possibly in the same leader epoch.
             recovered = own.withVersion(recovered.version());
