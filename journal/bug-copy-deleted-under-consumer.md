@@ -16,5 +16,9 @@ A fixed delay: a consumer can be blocked for `max.poll.interval.ms`, so every de
 
 **Cost.** The refill starts at least 5 s later, and up to 6 minutes if a running group commits nothing. A running consumer repeats the whole copy.
 
-**Open.** The hold is in memory, so a worker that starts after the recreation fills its partitions at once; `RefillGateTest.workerThatStartsAfterTheRecreationHoldsTheCopy` is expected to fail.
-An `assign()` consumer that neither polls nor commits is invisible to the brokers.
+**A worker's start.** The hold was only in memory, so a worker that started after the recreation filled its partitions at once. The catalog now has the time of the replacement (`replaced_ms`), and a worker
+that starts within 6 minutes of it holds the copy too. If the hold had ended, that pauses the refill again, for 5 s or until each running group has committed. The test,
+`RefillGateTest.workerThatStartsAfterTheRecreationHoldsTheCopy`, then showed the other sites falling from 200 to 100: the last commit in the deleted copy was in no snapshot,
+and a successor cannot convert it. The position is now stored as soon as the recreation is known.
+
+**Open.** An `assign()` consumer that neither polls nor commits is invisible to the brokers.

@@ -76,7 +76,15 @@ final class RefillGate {
 
     /** Thread-safe, also for a catalog that this gate has not received yet. */
     boolean isHeld(RemoteTopic copy) {
-        return !releasedIds.getOrDefault(copy.name(), copy.topicId()).equals(copy.topicId());
+        return !getReleasedId(copy).equals(copy.topicId());
+    }
+
+    /** A worker that has started since the deletion knows of it only from the catalog. */
+    private Uuid getReleasedId(RemoteTopic copy) {
+        long replacedMs = copy.history().replacedMs();
+        boolean recentlyReplaced =
+                replacedMs > 0 && scheduler.getCurrentTimeMillis() - replacedMs < MAX_HOLD.toMillis();
+        return releasedIds.getOrDefault(copy.name(), recentlyReplaced ? Uuid.ZERO_UUID : copy.topicId());
     }
 
     void applyCatalog(TopicCatalog catalog) {
@@ -92,7 +100,7 @@ final class RefillGate {
             }
         }
         for (RemoteTopic copy : catalog.remoteTopics().values()) {
-            releasedIds.putIfAbsent(copy.name(), copy.topicId());
+            releasedIds.putIfAbsent(copy.name(), getReleasedId(copy));
             Hold hold = holds.get(copy.name());
             if (!isHeld(copy)) {
                 removeHold(copy.name());

@@ -7,12 +7,14 @@ package io.sitemirror.worker.topic;
  * @param addedPartitionCount the number of last partitions whose origin logs are younger than the copy
  * @param createdMs the wall-clock time at which workers created the copy, or 0 if it is unknown
  * @param lateStart whether a rule has ever set a start other than {@code earliest}, so that the first records may be left out
+ * @param replacedMs the wall-clock time at which this entry replaced that of a deleted copy, or 0
  */
-public record CopyHistory(boolean newTopic, int addedPartitionCount, long createdMs, boolean lateStart) {
+public record CopyHistory(
+        boolean newTopic, int addedPartitionCount, long createdMs, boolean lateStart, long replacedMs) {
     public static final CopyHistory INITIAL = new CopyHistory(false, 0);
 
     public CopyHistory(boolean newTopic, int addedPartitionCount, long createdMs) {
-        this(newTopic, addedPartitionCount, createdMs, false);
+        this(newTopic, addedPartitionCount, createdMs, false, 0);
     }
 
     public CopyHistory(boolean newTopic, int addedPartitionCount) {
@@ -20,6 +22,10 @@ public record CopyHistory(boolean newTopic, int addedPartitionCount, long create
     }
 
     public CopyHistory withLateStart() {
-        return new CopyHistory(newTopic, addedPartitionCount, createdMs, true);
+        return new CopyHistory(newTopic, addedPartitionCount, createdMs, true, replacedMs);
+    }
+
+    public CopyHistory withReplacementTime(long timeMs) {
+        return new CopyHistory(newTopic, addedPartitionCount, createdMs, lateStart, timeMs);
     }
 }

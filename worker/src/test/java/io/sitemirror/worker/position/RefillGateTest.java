@@ -2,7 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.HashMap;
@@ -74,8 +74,27 @@ class RefillGateTest extends CommitScenario {
     void workerThatStartsAfterTheRecreationHoldsTheCopy() {
         runConsumerAndRecreateCopy();
         restartWorkers(east);
+        assertHeld(true);
+        mesh.advanceSeconds(60);
+        assertHeld(true);
 
-        KnownBug.expectFailure("copy-deleted-under-consumer", "copy is held", () -> assertHeld(true));
+        commitAndWait(east, 0);
+
+        assertHeld(false);
+        assertPositions(200, 0, 200);
+    }
+
+    @Test
+    void workerThatStartsAfterTheRefillReleasesTheCopy() {
+        runConsumerAndRecreateCopy();
+        commitAndWait(east, 0);
+        east.setEndOffset(ORIGIN, 1_000);
+        commitAndWait(east, 300);
+
+        restartWorkers(east);
+        mesh.advanceSeconds(6);
+
+        assertHeld(false);
     }
 
     private void runConsumerAndRecreateCopy() {
@@ -92,7 +111,9 @@ class RefillGateTest extends CommitScenario {
         east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
         east.setEndOffset(ORIGIN, 0);
         mesh.advanceSeconds(1);
-        newCopy = new RemoteTopic(copy.origin(), copy.name(), new Uuid(2, 2), 1, 1 << 20, true);
+        newCopy = new RemoteTopic(copy.origin(), copy.name(), new Uuid(2, 2), 1, 1 << 20, true)
+                .withHistory(CopyHistory.INITIAL.withReplacementTime(
+                        east.workers.get(0).process.getCurrentTimeMillis()));
         copies.put(copy.name(), newCopy);
         east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
         mesh.advanceSeconds(3);

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which offset each position should have at this site, and whether it may be committed now. */
@@ -197,7 +198,12 @@ public final class TranslationPlanner {
 
     private @Nullable Write evaluatePosition(PositionState position) {
         if (position.isRemovalPending()) {
+            Uuid formerTopicId = position.getLocalTopicId();
             state.confirmTopic(position, offsets);
+            if (formerTopicId != null && !formerTopicId.equals(position.getLocalTopicId())) {
+                // A successor could not convert the last commits in the deleted copy again.
+                state.requireStore(position);
+            }
         }
         if (state.recovery.isUnconfirmed(position) && state.getScope().includesPartition(position.partition)) {
             state.recovery.confirmTranslation(position, offsets);

@@ -57,6 +57,7 @@ final class CatalogCodec {
                     .setNewTopic(topic.history().newTopic())
                     .setAddedPartitionCount(topic.history().addedPartitionCount())
                     .setCreatedMs(topic.history().createdMs())
+                    .setReplacedMs(topic.history().replacedMs())
                     .setLateStart(topic.history().lateStart());
         } else if (entry instanceof Adoption adoption) {
             message.setAdoption(encodeAdoption(adoption));
@@ -122,7 +123,8 @@ final class CatalogCodec {
                                 copy.getNewTopic(),
                                 copy.getAddedPartitionCount(),
                                 copy.getCreatedMs(),
-                                copy.getLateStart())));
+                                copy.getLateStart(),
+                                copy.getReplacedMs())));
             }
             case ADOPTION -> decodeAdoption(message.getAdoption());
             case IMPORTED_ACL ->

@@ -60,7 +60,7 @@ final class CopyHistoryTracker {
         return filter;
     }
 
-    List<CatalogEntry> addHistories(CatalogState state, List<CatalogEntry> entries) {
+    List<CatalogEntry> addHistories(CatalogState state, List<CatalogEntry> entries, long nowMs) {
         Set<String> copiedSites = Stream.concat(
                         state.getEntries(Copy.class).stream()
                                 .map(copy -> copy.topic().origin().site()),
@@ -69,10 +69,23 @@ final class CopyHistoryTracker {
         return entries.stream()
                 .map(entry -> entry instanceof Copy copy
                         ? new Copy(copy.topic()
-                                .withHistory(addLateStart(
-                                        state, copy.topic(), getHistory(state, copiedSites, copy.topic()))))
+                                .withHistory(
+                                        addLateStart(state, copy.topic(), getHistory(state, copiedSites, copy.topic()))
+                                                .withReplacementTime(getReplacementTime(state, copy.topic(), nowMs))))
                         : entry)
                 .toList();
+    }
+
+    /** The reservation between a copy's deletion and its creation has the zero topic ID, and keeps the evidence. */
+    private static long getReplacementTime(CatalogState state, RemoteTopic topic, long nowMs) {
+        Copy stored = state.getCopy(topic.name());
+        if (stored == null) {
+            return 0;
+        }
+        Uuid storedId = stored.topic().topicId();
+        long storedMs = stored.topic().history().replacedMs();
+        boolean isFirstCopy = storedId.equals(Uuid.ZERO_UUID) && storedMs == 0;
+        return isFirstCopy || storedId.equals(topic.topicId()) ? storedMs : nowMs;
     }
 
     private CopyHistory addLateStart(CatalogState state, RemoteTopic topic, CopyHistory history) {

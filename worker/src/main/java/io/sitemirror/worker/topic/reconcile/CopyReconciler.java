@@ -253,6 +253,9 @@ final class CopyReconciler {
     }
 
     private void storeEntries(List<CatalogEntry> entries) {
-        context.store().updateEntries(histories.addHistories(context.store().getState(), entries), List.of());
+        context.store()
+                .updateEntries(
+                        histories.addHistories(context.store().getState(), entries, System.currentTimeMillis()),
+                        List.of());
     }
 }

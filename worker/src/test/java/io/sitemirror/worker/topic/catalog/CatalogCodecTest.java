@@ -46,7 +46,7 @@ class CatalogCodecTest {
                 CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true),
                 new CatalogEntry.Copy(CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true)
                         .topic()
-                        .withHistory(new CopyHistory(true, 2, 3, true))),
+                        .withHistory(new CopyHistory(true, 2, 3, true, 4))),
                 new CatalogEntry.ImportedAcl("north", ACL, Set.of("east")))) {
             assertThat(CatalogCodec.decodeEntry(CatalogCodec.encodeEntry(entry)))
                     .isEqualTo(entry);

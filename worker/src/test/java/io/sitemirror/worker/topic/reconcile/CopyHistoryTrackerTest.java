@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class CopyHistoryTrackerTest {
     private final Map<String, CatalogEntry> entries = new HashMap<>();
+    private long nowMs = 1_000;
     private CopyHistoryTracker tracker =
             new CopyHistoryTracker((config, topic) -> !topic.name().equals("excluded"));
 
@@ -64,6 +65,20 @@ class CopyHistoryTrackerTest {
         assertThat(storeCopy("invoices", 5, 5, 1).newTopic()).isTrue();
     }
 
+    @Test
+    void storesWhenACopyReplacedADeletedOne() {
+        int reservationId = 0;
+        storeCopy("orders", 1, reservationId, 1);
+        assertThat(storeCopy("orders", 1, 1, 1).replacedMs()).isZero();
+
+        storeCopy("orders", 1, reservationId, 1);
+        nowMs = 2_000;
+        assertThat(storeCopy("orders", 1, 2, 1).replacedMs()).isEqualTo(2_000);
+        nowMs = 3_000;
+        assertThat(storeCopy("orders", 1, 2, 4).replacedMs()).isEqualTo(2_000);
+        assertThat(storeCopy("orders", 1, 3, 4).replacedMs()).isEqualTo(3_000);
+    }
+
     private void restartLeader(String yaml, int minute) {
         tracker = new CopyHistoryTracker((config, topic) -> true);
         CatalogEntry entry = tracker.recordFilter(
@@ -86,7 +101,8 @@ class CopyHistoryTrackerTest {
         OriginTopic origin = new OriginTopic("north", name, new Uuid(1, originId), partitionCount, Map.of());
         CatalogEntry entry = tracker.addHistories(
                         new CatalogState(entries),
-                        List.of(CatalogEntry.Copy.create(origin, new Uuid(2, copyId), copyPartitionCount, 1_000, true)))
+                        List.of(CatalogEntry.Copy.create(origin, new Uuid(0, copyId), copyPartitionCount, 1_000, true)),
+                        nowMs)
                 .get(0);
         entries.put(entry.getKey(), entry);
         return ((CatalogEntry.Copy) entry).topic().history();
