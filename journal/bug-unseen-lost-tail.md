@@ -1,13 +1,37 @@
-# Positions pass a lost tail that nobody has reported
+# Positions passed a lost tail that nobody had reported
 
-**Found by** `TranslationSimulationTest` and a review of [unseen-truncations.md](unseen-truncations.md). **Open.** Each case needs an origin that loses acknowledged records.
+**Found by** `TranslationSimulationTest` and a review of [unseen-truncations.md](unseen-truncations.md). Each case needs an origin that loses acknowledged records.
 
-| Case | Effect | Why it stays |
-|---|---|---|
-| The copy is cut off from its origin, and the committing site never held the tail | The position passes the tail until the copy reconnects | The copy sees the same as after a clean leader change. Distrusting each unknown epoch would stop every clamped position of a backlog that spans a broker restart. |
-| The group commits only at the origin | It passes the tail in every copy, as it does at the origin | The origin does not know how far the tail went, or whether the group read it. Holding the group there would repeat everything after each unclean election until retention ends. |
-| The tail was written after the last sample and replaced before the commit | The position passes the replacement until the next commit | No fix is possible: a client that keeps its first leader epoch leaves the same log, samples and commit. |
+**Symptom.** A position passed lost records that a copy held and the group had never read, if the group committed only at the origin, or if the copy was cut off from the origin.
 
-Sending the start of every leader epoch with each commit would close the first two. It was not attempted: each leader change would give every position of the partition a new stored version, during the broker failure that positions must outlast.
+**Cause.** Kafka keeps no trace of a truncation, so a commit at the origin has no gap for it. A copy that is cut off sees the same as after a clean leader change.
 
-**Tests.** Three cases of `OpenTranslationBugTest`, expected to fail.
+**Fix.** The target already has the missing fact: the group's offset there says how far it had come. A translation passes no record from that offset on which
+
+- the copy knows to be lost (`GapSearch.limitOriginTranslation`), or
+- the position's leader epoch may have replaced, until the copy has advanced since the worker first saw that epoch (`CopyEndValidation`). The origin validates the copy's end in each fetch.
+
+No format changes, and a position that has already passed a tail stays where it is.
+
+| Rejected | Reason |
+|---|---|
+| Send the start of every leader epoch with each commit | Each leader change would give every position of the partition its own stored version, during the broker failure that positions must outlast. |
+| Hold every commit of the origin before every lost tail | A group that started days later would repeat those days, and the upgrade would lower existing positions. |
+| Distrust each unknown epoch until the copy reaches it | Every clamped position would stop during a backlog that spans a broker restart. |
+
+**Tests.** `UnreportedLostTailTest`, `LostTailIT.groupAtTheOriginPassesNoLostRecordThatItHasNotRead`.
+
+**Cost.** Lost records after the group's last translated commit hold its position in that copy until retention removes them, or it reads or is reset past them there. That includes
+records that it had read and not committed. A move then repeats what the group has read since, and `failover` reports `diverged`.
+After a clean election, a clamped position waits for the copy's next record.
+
+## Open
+
+| Case | Why it stays |
+|---|---|
+| The group has no offset at the target, or only a seed | It looks like a group that started after the loss. Only the first rejected option distinguishes them. |
+| The copy is cut off, and the consumer uses the interceptor | The position is clamped, so the interceptor drops the tail as processed. Publishing no clamped position would make it repeat the backlog after each clean election. |
+| Records that were in flight advance the copy after the worker has seen the new epoch, and the link then fails | The syncs do not say when the origin validated a fetch. Not attempted. |
+| The tail was written after the last sample and replaced before the commit | No fix is possible: a client that keeps its first leader epoch leaves the same log, samples and commit. |
+
+Three cases of `OpenTranslationBugTest` show the first and the last, and are expected to fail.

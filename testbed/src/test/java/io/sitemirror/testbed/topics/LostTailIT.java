@@ -15,8 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -132,6 +135,52 @@ class LostTailIT extends ThreeSiteTestBase {
         harbor.assertValues("north.restored", 0, "0", "1", "a2", "a3", "b2", "b3", "b4");
         harbor.waitForLostOffsets("origin_diverged", "north.restored-0", 2, 3);
         north.assertValues("harbor.restored", 0, "0", "1", "a2", "a3");
+    }
+
+    @Test
+    void groupAtTheOriginPassesNoLostRecordThatItHasNotRead() throws Exception {
+        List<String> topics = List.of("positions");
+        north.createTopic("positions", 1, Map.of());
+        north.sendValues("positions", 0, "0", "1");
+        assignReplicas(topics, List.of(1, 2));
+        testbed.killBroker(NORTH, 2);
+        waitForInSyncReplicas(topics, List.of(1));
+        north.sendValues("positions", 0, "a2", "a3", "a4");
+        commitAndAwaitNextValue("running", 2, harbor.readRecords("north.positions", 0, 5), "a3");
+
+        electUncleanly(topics, 1, 2);
+        testbed.startBroker(NORTH, 1);
+        north.sendValues("positions", 0, "b2", "b3", "b4", "b5", "b6");
+        List<ConsumerRecord<String, String>> copiedRecords = harbor.readRecords("north.positions", 0, 10);
+
+        commitAndAwaitNextValue("running", 5, copiedRecords, "a3");
+        commitAndAwaitNextValue("new", 5, copiedRecords, "b6");
+    }
+
+    /** Commits after the record at {@code recordIndex} at North, and checks the translation of that commit at Harbor. */
+    private void commitAndAwaitNextValue(
+            String group, int recordIndex, List<ConsumerRecord<String, String>> copiedRecords, String expectedValue) {
+        ConsumerRecord<String, String> record =
+                north.readRecords("positions", 0, recordIndex + 1).get(recordIndex);
+        OffsetAndMetadata commit = new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), record.value());
+        waitUntil(() -> north.admin
+                .alterConsumerGroupOffsets(group, Map.of(new TopicPartition("positions", 0), commit))
+                .all()
+                .get());
+        AtomicLong offset = new AtomicLong();
+        waitUntil(() -> {
+            OffsetAndMetadata translation = harbor.admin
+                    .listConsumerGroupOffsets(group)
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .get(new TopicPartition("north.positions", 0));
+            assertThat(translation).isNotNull().returns(record.value(), OffsetAndMetadata::metadata);
+            offset.set(translation.offset());
+        });
+        assertThat(copiedRecords)
+                .filteredOn(copied -> copied.offset() >= offset.get())
+                .first()
+                .returns(expectedValue, ConsumerRecord::value);
     }
 
     /** Returns the names at North of its topic and of its copy of Harbor's, which both have two records. */

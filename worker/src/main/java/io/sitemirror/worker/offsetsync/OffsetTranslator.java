@@ -76,6 +76,17 @@ public interface OffsetTranslator {
     }
 
     /**
+     * Like {@link #toLocal(TopicPartition, OriginPosition, List)}, but also passes no record from {@code groupOffset} on that
+     * the origin may have lost without the committing site's knowledge.
+     *
+     * @param groupOffset the local offset that the group is known to have reached, or -1
+     */
+    default @Nullable LocalPosition toLocal(
+            TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
+        return toLocal(partition, position, gaps);
+    }
+
+    /**
      * Returns whether conversions reflect every recreation of the partition's topic before {@code nanoTime} on the
      * scheduler's clock. If not, the change listener is called once they may. A commit does not name its topic's ID, so
      * callers wait for this after the two signs of a recreation: a deleted offset, and a group's first commit.

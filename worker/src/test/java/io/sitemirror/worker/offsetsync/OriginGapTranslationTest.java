@@ -123,6 +123,30 @@ class OriginGapTranslationTest extends SyncScenario {
                 .containsExactly(tuple(110L, 104L), tuple(113L, 200L));
     }
 
+    @Test
+    void replayOfACopysFirstRecordsAddsNoGap() {
+        site.recreateTopic(COPY);
+        takeOver();
+        recorder.recordStart(new OriginPosition(origin.getTopicId(), -1, 0));
+        site.advanceSeconds(1);
+        site.cluster.getLog(COPY).electLeader();
+        Header[] headers = {new RecordHeader(OriginHeader.KEY, new OriginHeader(origin.getTopicId(), 0, 0).encode())};
+        site.cluster.getLog(COPY).appendRecords(site.sinkProducer, List.of(new LogRecord(0, 0, null, null, headers)));
+        recorder.recordAppend(1, 0, 0);
+        recorder.recordCopyEnd(2, 0);
+        site.advanceSeconds(1);
+
+        assertThat(convertCommit(COPY, 2, -1)).isEqualTo(new ConvertedCommit(createPosition(1), true, List.of()));
+    }
+
+    @Test
+    void emptyGapBeforeTheFirstRecordHoldsNoPosition() {
+        OriginPosition start = new OriginPosition(origin.getTopicId(), -1, 0);
+
+        assertThat(translate(createPosition(105), new OriginGap(start, start)))
+                .isEqualTo(new LocalPosition(6, Kind.EXACT));
+    }
+
     private void copyRecordInFormerEpoch(long originOffset) {
         Header[] headers = {
             new RecordHeader(OriginHeader.KEY, new OriginHeader(origin.getTopicId(), 1, originOffset).encode())

@@ -134,9 +134,10 @@ public final class OffsetMapBuilder {
         }
     }
 
-    /** After a truncation of the copy, the offset of a stored segment can lie within another one. */
+    /** After a truncation of the copy, the offset of a stored segment can lie within another one. {@link OffsetMap#truncateTo} keeps the first segment at another offset. */
     private boolean startsSegment(OriginHeader header, Segment stored) {
         return !segments.contains(stored)
+                && !(originEndLeaderEpoch < 0 && stored.start().equals(getOriginEnd()))
                 && header.topicId().equals(stored.start().topicId())
                 && header.offset() >= stored.start().offset()
                 && originEndOffset <= stored.previousEnd().offset()

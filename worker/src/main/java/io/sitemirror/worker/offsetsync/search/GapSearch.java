@@ -16,10 +16,15 @@ public final class GapSearch {
 
     private final CopySearch search;
     private final List<Segment> segments;
+
+    /** The records below this offset are not searched. */
+    private final long minOffset;
+
     private long firstOffset = NO_RECORD;
     private boolean pending;
 
-    private GapSearch(CopySearch search) {
+    private GapSearch(CopySearch search, long minOffset) {
+        this.minOffset = minOffset;
         this.search = search;
         this.segments = search.map().segments();
     }
@@ -31,7 +36,7 @@ public final class GapSearch {
      */
     public static @Nullable LocalPosition limitTranslation(
             CopySearch search, LocalPosition translation, OriginPosition position, List<OriginGap> gaps) {
-        GapSearch gapSearch = new GapSearch(search);
+        GapSearch gapSearch = new GapSearch(search, 0);
         int segmentCount = gapSearch.countSegmentsToSearch(position);
         if (gaps.isEmpty() && segmentCount == 0) {
             return translation;
@@ -54,11 +59,35 @@ public final class GapSearch {
             gapSearch.firstOffset = Math.min(gapSearch.firstOffset, gapSearch.findUnreachedRecord(index, readEnds));
         }
         gapSearch.searchReplacement(OriginGap.findDivergence(position, gaps));
-        if (gapSearch.pending) {
+        return gapSearch.getResult(translation);
+    }
+
+    /**
+     * Like {@link #limitTranslation}, for a commit at the origin, which has no trace of its lost tails. A group has not read
+     * their records from {@code groupOffset} on. Without that offset, it counts as having started after them.
+     */
+    public static @Nullable LocalPosition limitOriginTranslation(
+            CopySearch search, LocalPosition translation, OriginPosition position, long groupOffset) {
+        if (groupOffset < 0 || translation.offset() <= groupOffset) {
+            return translation;
+        }
+        GapSearch gapSearch = new GapSearch(search, groupOffset);
+        int segmentCount = gapSearch.countSegmentsToSearch(position);
+        for (int index = 0; index < segmentCount; index++) {
+            if (gapSearch.segments.get(index).start().topicId().equals(position.topicId())) {
+                gapSearch.firstOffset =
+                        Math.min(gapSearch.firstOffset, gapSearch.findUnreachedRecord(index, List.of(position)));
+            }
+        }
+        return gapSearch.getResult(translation);
+    }
+
+    private @Nullable LocalPosition getResult(LocalPosition translation) {
+        if (pending) {
             return null;
         }
-        return gapSearch.firstOffset < translation.offset()
-                ? search.log().createPosition(gapSearch.firstOffset, LocalPosition.Kind.BEFORE_GAP)
+        return firstOffset < translation.offset()
+                ? search.log().createPosition(Math.max(minOffset, firstOffset), LocalPosition.Kind.BEFORE_GAP)
                 : translation;
     }
 
@@ -95,6 +124,10 @@ public final class GapSearch {
 
     /** Finds a record that retention removed, or one of a lost tail, of which this copy may not have learned yet. */
     private void searchGap(OriginGap gap, List<OriginPosition> earlierReadEnds) {
+        if (gap.start().leaderEpoch() < 0 && gap.start().equals(gap.end())) {
+            // The stream restarted at its start position, so no epoch has ended here.
+            return;
+        }
         OriginPosition end = gap.isRetentionLoss()
                 ? new OriginPosition(
                         gap.end().topicId(),
@@ -150,10 +183,13 @@ public final class GapSearch {
     /** Returns the offset of a segment's first retained record after {@code position}, or {@link #NO_RECORD}. */
     private long findUnreadRecord(OriginPosition position, int segmentIndex) {
         SplitQuery.AtOriginPosition query = search.createQuery(position, segmentIndex);
+        if (query.segmentEndOffset() <= minOffset) {
+            return NO_RECORD;
+        }
+        long startOffset = Math.max(minOffset, search.log().getStartOffset());
         long offset = findNextRecord(query);
-        if (offset < search.log().getStartOffset()) {
-            offset = findNextRecord(
-                    new SplitQuery.AtOriginPosition(position, search.log().getStartOffset(), query.segmentEndOffset()));
+        if (offset < startOffset) {
+            offset = findNextRecord(new SplitQuery.AtOriginPosition(position, startOffset, query.segmentEndOffset()));
         }
         return offset < query.segmentEndOffset() ? offset : NO_RECORD;
     }

@@ -39,6 +39,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     /** Longer than the delay of progress records, which usually makes the lookup unnecessary. */
     private static final Duration END_LOOKUP_DELAY = Duration.ofSeconds(2);
 
+    private final CopyEndValidation endValidation = new CopyEndValidation();
     private final HeaderSearch headers;
     private final @Nullable AdoptedPrefix prefix;
     private final SyncStore store;
@@ -290,7 +291,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
 
     @Override
     @Nullable
-    LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps) {
+    LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
         CopySearch currentSearch = getSearch();
         LocalPosition result = currentSearch == null
                 ? null
@@ -301,10 +302,17 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (needsAdoptedRecords(position, result)) {
             return log.createPosition(0, LocalPosition.Kind.DIVERGED);
         }
+        if (endValidation.mayEndInLostTail(currentSearch.map(), position)
+                && groupOffset >= 0
+                && groupOffset < currentSearch.map().getRecordsEndOffset()) {
+            result = log.createPosition(Math.min(groupOffset, result.offset()), LocalPosition.Kind.CLAMPED);
+        }
         if (result.kind() == LocalPosition.Kind.CLAMPED) {
             tailProbe.startPolling();
         }
-        return gaps == null ? result : GapSearch.limitTranslation(currentSearch, result, position, gaps);
+        return gaps == null
+                ? GapSearch.limitOriginTranslation(currentSearch, result, position, groupOffset)
+                : GapSearch.limitTranslation(currentSearch, result, position, gaps);
     }
 
     /** While the origin is unreachable, only a commit's gaps show that its topic has replaced the copy's last one. */

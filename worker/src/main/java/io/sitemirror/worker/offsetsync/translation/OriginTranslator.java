@@ -73,7 +73,7 @@ final class OriginTranslator extends PartitionTranslator {
 
     @Override
     @Nullable
-    LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps) {
+    LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
         LocalPosition result = translatePosition(position);
         if (result == null || gaps == null) {
             return result;

@@ -42,7 +42,8 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     /** Converts a commit whose {@code leaderEpoch} is -1 or at most the current one. */
     abstract @Nullable ConvertedCommit convertOffset(long offset, int leaderEpoch);
 
-    abstract @Nullable LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps);
+    abstract @Nullable LocalPosition findLocalPosition(
+            OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset);
 
     /** Adds the gaps that depend on the group's position and on its {@code previous} checkpoints. */
     abstract ConvertedCommit addGroupGaps(ConvertedCommit commit, Supplier<List<ConvertedCommit>> previous);
@@ -121,9 +122,9 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
                                 && position.topicId().equals(getPartition().topicId()));
     }
 
-    final @Nullable LocalPosition toLocal(OriginPosition position, @Nullable List<OriginGap> gaps) {
+    final @Nullable LocalPosition toLocal(OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
         prepareQuery();
-        LocalPosition result = log.isLoaded() ? findLocalPosition(position, gaps) : null;
+        LocalPosition result = log.isLoaded() ? findLocalPosition(position, gaps, groupOffset) : null;
         resultPending |= result == null || result.kind() == LocalPosition.Kind.CLAMPED;
         return result;
     }

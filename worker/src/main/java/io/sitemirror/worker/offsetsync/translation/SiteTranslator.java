@@ -139,8 +139,14 @@ public final class SiteTranslator implements OffsetTranslator {
     @Override
     public @Nullable LocalPosition toLocal(
             TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps) {
+        return toLocal(partition, position, gaps, -1);
+    }
+
+    @Override
+    public @Nullable LocalPosition toLocal(
+            TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
         PartitionTranslator translator = getTranslator(partition);
-        return translator == null ? null : translator.toLocal(position, gaps);
+        return translator == null ? null : translator.toLocal(position, gaps, groupOffset);
     }
 
     @Override

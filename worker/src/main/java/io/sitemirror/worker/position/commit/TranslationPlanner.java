@@ -181,6 +181,7 @@ public final class TranslationPlanner {
             state.setUnclamped(write.position(), write.getUnclamped());
         }
         boolean isSeed = write.checkpoint().version().kind() == CheckpointVersion.Kind.SEED;
+        write.position().setSeedTranslated(isSeed);
         summary.setState(
                 write.position(),
                 isSeed ? TranslationState.SEEDED : toState(write.local()),

@@ -103,7 +103,12 @@ final class TranslationSelector {
 
     @Nullable
     LocalPosition findLocalPosition(PositionState position, Checkpoint checkpoint) {
-        return offsets.toLocal(position.partition, checkpoint.position(), findUnreadGaps(position, checkpoint));
+        boolean isSeed = checkpoint.version().kind() == CheckpointVersion.Kind.SEED;
+        return offsets.toLocal(
+                position.partition,
+                checkpoint.position(),
+                findUnreadGaps(position, checkpoint),
+                isSeed ? PositionState.NO_OFFSET : position.getReachedOffset());
     }
 
     /** A copy's loss is in all of its later commits, even if the group has read those records at another site. */
@@ -161,6 +166,9 @@ final class TranslationSelector {
             translated = pending;
             local = findLocalPosition(position, pending);
             pending = local == null ? pending : latest;
+        }
+        if (local != null && latest.version().kind() == CheckpointVersion.Kind.SEED) {
+            position.setSeedTranslated(true);
         }
         position.recordLookup(local != null && local.kind() == LocalPosition.Kind.CLAMPED, pending);
         if (pending != null || position.isClamped()) {

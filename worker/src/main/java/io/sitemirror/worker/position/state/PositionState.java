@@ -107,6 +107,9 @@ public final class PositionState {
     /** Whether the last translation, which may not be committed yet, was clamped. */
     private boolean clamped;
 
+    /** Whether the imported offset, or one that is being written, is the translation of a seed. */
+    private boolean seedTranslated;
+
     /** The commits in applications' open transactions. */
     private int openCommitCount;
 
@@ -428,6 +431,15 @@ public final class PositionState {
     public void confirmCheckpoints(boolean exact) {
         checkpointsOutdated = false;
         translationExact = exact;
+    }
+
+    public void setSeedTranslated(boolean translated) {
+        seedTranslated = translated;
+    }
+
+    /** Returns the committed offset, or {@link #NO_OFFSET} if that is a seed, which no consumer has reached. */
+    public long getReachedOffset() {
+        return imported && seedTranslated ? NO_OFFSET : committedOffset;
     }
 
     public boolean hasExactTranslation() {
