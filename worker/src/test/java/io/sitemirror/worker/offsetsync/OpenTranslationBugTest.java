@@ -41,7 +41,7 @@ class OpenTranslationBugTest extends SyncScenario {
                 () -> assertThat(gaps).as("gaps").isNotEmpty());
     }
 
-    /** The origin lost the offsets from 104 on before the committing site had copied them. */
+    /** The origin lost the offsets from 104 on before the committing site had copied them. The group has no offset in the copy. */
     @Test
     void positionBeyondTheCopyPassesNoLostTailThatTheCopyHasNotHeardOf() {
         ConvertedCommit commit = new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 120), true, List.of());
@@ -49,6 +49,7 @@ class OpenTranslationBugTest extends SyncScenario {
         expectOffset("unseen-lost-tail", translateCommit(COPY, commit).offset(), 5, 11);
     }
 
+    /** The group has no offset in the copy. */
     @Test
     void groupAtTheOriginPassesNoLostTailThatItNeverRead() {
         produceRecords(110);
