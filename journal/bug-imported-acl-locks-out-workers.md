@@ -1,13 +1,23 @@
-# An imported ACL locks the workers out of a cluster that allows everyone
+# An imported ACL locked the workers out of a cluster that allows everyone
 
-Open after an attempt. Found by reading the documents, and shown on a broker. With `allow.everyone.if.no.acl.found=true`, the first ACL of a copy or group denies every principal without one, also the workers.
-Access is only reduced, and the workers report the missing permission.
+**Found by** reading the documents, and shown on a broker.
+
+**Cause.** With `allow.everyone.if.no.acl.found=true`, the first ACL of a copy or group denies every principal without one, also the workers.
+
+**Fix.** Before it imports an ACL, the leader grants its own principal the documented operations on the same pattern. The catalog marks these grants as imported,
+so they are never exported, and are deleted with the pattern's last import. There is no grant if an operator's ACL covers the pattern, or if the cluster, the catalog,
+`__consumer_offsets` and the workers' group all have one: the operator then manages the workers' access.
 
 | Option | Result |
 |---|---|
-| Refuse the combination | Tried: `DescribeConfigs` returns null for the setting, because Kafka treats an authorizer's configs as sensitive. A superuser without ACLs looks the same to itself. |
+| Refuse the combination | Tried: `DescribeConfigs` returns null for the setting, because Kafka treats an authorizer's configs as sensitive. |
 | Import nothing for a resource without ACLs | It would open a restricted topic's copy to everyone. |
-| Also grant the workers access | No request returns the caller's principal. |
+| One grant on the prefix `ORIGIN.` | It would close every unrestricted copy to its consumers. |
+| Derive the principal from the credentials | The brokers' mapping rules are unknown. |
 
-Workers that have the [documented ACLs](../docs/security.md#acls) are not affected.
-`TopicReconciliationIT.importedAclLeavesTheWorkersAccessInAClusterThatAllowsEveryone` is expected to fail.
+**Wrong guess.** "No request returns the caller's principal." A refused `CreateDelegationToken` does, in the brokers of 3.9.1 and 4.4.0. `PrincipalLookup` names an invalid renewer, so it is always refused.
+
+**Test.** `TopicReconciliationIT.importedAclLeavesTheWorkersAccessInAClusterThatAllowsEveryone`, which failed before.
+
+**Cost and limits.** Five ACLs per imported topic pattern and one per group pattern, also for workers that are superusers, who look the same to themselves.
+One refused request per leader. All workers of a site need the same principal.

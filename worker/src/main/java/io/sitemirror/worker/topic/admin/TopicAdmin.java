@@ -2,9 +2,11 @@ package io.sitemirror.worker.topic.admin;
 
 import io.sitemirror.worker.coordination.GroupMembership;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.kafka.metadata.PrincipalLookup;
 import io.sitemirror.worker.topic.CopyConfigs;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -96,6 +99,12 @@ public final class TopicAdmin {
 
     public Future<TopicDescription> describeTopic(String name) {
         return describeTopic(admin, name);
+    }
+
+    public Optional<String> findPrincipal() {
+        try (KafkaEventLoop eventLoop = clients.startEventLoop("principal")) {
+            return getResult(PrincipalLookup.findPrincipal(eventLoop));
+        }
     }
 
     public String getClusterId() {

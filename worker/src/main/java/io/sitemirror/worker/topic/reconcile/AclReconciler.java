@@ -3,6 +3,7 @@ package io.sitemirror.worker.topic.reconcile;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
 import io.sitemirror.worker.topic.export.SiteExports;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,12 +27,18 @@ import org.apache.kafka.common.errors.ApiException;
 final class AclReconciler {
     private static final int MAX_CHANGES_PER_CYCLE = 2_000;
 
+    /** A resource with only a part of its ACLs can deny the workers. */
+    private static final Comparator<AclBinding> BY_RESOURCE =
+            Comparator.comparing(acl -> acl.pattern().name());
+
     private final ReconcilerContext context;
     private final Admin admin;
+    private final WorkerGrants workerGrants;
 
     AclReconciler(ReconcilerContext context, Admin admin) {
         this.context = context;
         this.admin = admin;
+        workerGrants = new WorkerGrants(context.admin()::findPrincipal);
     }
 
     /** Runs one cycle, and returns the ACLs that the local site exports unless they cannot be read. */
@@ -48,6 +55,20 @@ final class AclReconciler {
         Map<AclBinding, ImportedAcl> expectedAcls = findExpectedAcls(exports, importedAcls);
 
         expectedAcls.keySet().removeIf(acl -> existingAcls.contains(acl) && !importedAcls.containsKey(acl));
+        List<AclBinding> operatorAcls = existingAcls.stream()
+                .filter(acl -> !importedAcls.containsKey(acl))
+                .toList();
+        List<ImportedAcl> retainedAcls = Stream.concat(
+                        expectedAcls.values().stream(),
+                        importedAcls.values().stream()
+                                .filter(entry -> !isRevocable(entry, exports)
+                                        || (isDenial(entry.binding()) && existingAcls.contains(entry.binding()))))
+                .toList();
+        Set<AclBinding> ownGrants = new HashSet<>();
+        for (ImportedAcl grant : workerGrants.findGrants(retainedAcls, operatorAcls)) {
+            ownGrants.add(grant.binding());
+            expectedAcls.putIfAbsent(grant.binding(), grant);
+        }
         List<ImportedAcl> revokedAcls = importedAcls.values().stream()
                 .filter(entry -> !expectedAcls.containsKey(entry.binding()) && isRevocable(entry, exports))
                 .toList();
@@ -60,6 +81,7 @@ final class AclReconciler {
         runRequest(
                 "Alter",
                 () -> applyChanges(
+                        ownGrants,
                         expectedAcls.keySet().stream()
                                 .filter(acl -> !existingAcls.contains(acl))
                                 .toList(),
@@ -67,10 +89,7 @@ final class AclReconciler {
                                 .map(ImportedAcl::binding)
                                 .filter(existingAcls::contains)
                                 .toList()));
-        return Optional.of(existingAcls.stream()
-                .filter(AclMapping::isExported)
-                .filter(acl -> !importedAcls.containsKey(acl))
-                .collect(Collectors.toSet()));
+        return Optional.of(operatorAcls.stream().filter(AclMapping::isExported).collect(Collectors.toSet()));
     }
 
     private Map<AclBinding, ImportedAcl> findExpectedAcls(
@@ -101,8 +120,19 @@ final class AclReconciler {
                 && !exports.getOrDefault(site, SiteExports.EMPTY).aclsUnfiltered();
     }
 
-    /** Applies all changes that restrict access before any that extends it. */
-    private void applyChanges(List<AclBinding> creations, List<AclBinding> deletions) {
+    /** Creates {@code ownGrants} first, and then applies all changes that restrict access before any that extends it. */
+    private void applyChanges(Set<AclBinding> ownGrants, List<AclBinding> missingAcls, List<AclBinding> deletions) {
+        List<AclBinding> missingOwnGrants = missingAcls.stream()
+                .filter(ownGrants::contains)
+                .sorted(BY_RESOURCE)
+                .toList();
+        for (int start = 0; start < missingOwnGrants.size(); start += MAX_CHANGES_PER_CYCLE) {
+            sendChanges(
+                    missingOwnGrants.subList(start, Math.min(missingOwnGrants.size(), start + MAX_CHANGES_PER_CYCLE)),
+                    List.of());
+        }
+        List<AclBinding> creations =
+                missingAcls.stream().filter(acl -> !ownGrants.contains(acl)).toList();
         List<AclBinding> createdDenials = selectBatch(creations, AclPermissionType.DENY);
         List<AclBinding> deletedGrants = selectBatch(deletions, AclPermissionType.ALLOW);
         sendChanges(createdDenials, deletedGrants);
@@ -126,6 +156,7 @@ final class AclReconciler {
     private static List<AclBinding> selectBatch(List<AclBinding> acls, AclPermissionType permission) {
         return acls.stream()
                 .filter(acl -> acl.entry().permissionType() == permission)
+                .sorted(BY_RESOURCE)
                 .limit(MAX_CHANGES_PER_CYCLE)
                 .toList();
     }

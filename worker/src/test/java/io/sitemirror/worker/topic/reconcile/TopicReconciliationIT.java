@@ -571,6 +571,7 @@ class TopicReconciliationIT {
     @Test
     void importedAclLeavesTheWorkersAccessInAClusterThatAllowsEveryone() {
         String copy = "north.open";
+        AclBinding groupDenial = createAcl(GROUP, "open-readers", "reader", DENY, AclOperation.READ);
         Map<String, OriginTopic> topics = exportTopic("open", 1, Map.of());
         waitForCopy(copy, 1);
         ConfigResource broker = new ConfigResource(ConfigResource.Type.BROKER, "0");
@@ -583,18 +584,24 @@ class TopicReconciliationIT {
 
         harbor.exports.put(
                 "north",
-                new SiteExports(topics, Set.of(createAcl(TOPIC, "open", "reader", ALLOW, AclOperation.READ)), true));
-        waitForAcls("User:reader", createAcl(TOPIC, copy, "reader", ALLOW, AclOperation.READ));
+                new SiteExports(
+                        topics,
+                        Set.of(createAcl(TOPIC, "open", "reader", ALLOW, AclOperation.READ), groupDenial),
+                        true));
+        waitForAcls("User:reader", createAcl(TOPIC, copy, "reader", ALLOW, AclOperation.READ), groupDenial);
         try {
-            expectFailure(
-                    "imported-acl-locks-out-workers",
-                    "TopicAuthorizationException",
-                    () -> assertThat(harbor.admin.describeTopics(List.of(copy)).allTopicNames())
-                            .succeedsWithin(TIMEOUT));
+            assertThat(harbor.admin.describeTopics(List.of(copy)).allTopicNames())
+                    .succeedsWithin(TIMEOUT);
+            harbor.produceRecord(copy, OriginHeader.KEY, getOriginId("open"), 1);
+            harbor.commitOffset("open-readers", copy, 1);
+            assertThat(harbor.exportedAcls)
+                    .noneMatch(acl -> acl.pattern().name().contains("open"));
         } finally {
             harbor.exports.put("north", new SiteExports(topics, Set.of(), true));
             waitForAcls("User:reader");
         }
+        harbor.runCyclesUntil(() -> assertThat(describeAcls("User:ANONYMOUS"))
+                .noneMatch(acl -> acl.pattern().name().contains("open")));
     }
 
     @Test
