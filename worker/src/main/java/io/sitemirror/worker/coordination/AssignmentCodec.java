@@ -15,6 +15,12 @@ import java.util.Set;
 
 /** Converts assignments and member metadata to and from their Protobuf messages. */
 final class AssignmentCodec {
+    /**
+     * A starting worker claims the leadership with this generation. An earlier release's assignor takes it for the newest
+     * claim, and so hands topic administration to an upgraded worker. This release ignores it.
+     */
+    private static final int UPGRADE_CLAIM_GENERATION = Integer.MAX_VALUE;
+
     private AssignmentCodec() {}
 
     static ShardAssignment encodeAssignment(SiteAssignment assignment) {
@@ -54,18 +60,25 @@ final class AssignmentCodec {
                 .setCapacityPercent(member.capacityPercent())
                 .setDisconnected(member.disconnected());
         member.ownedShards().forEach((pool, shards) -> message.putOwnedShards(pool, encodeIndexes(shards)));
+        if (member.ownedShards().isEmpty()) {
+            message.setAssignmentGeneration(UPGRADE_CLAIM_GENERATION)
+                    .putOwnedShards(ShardPools.LEADER, encodeIndexes(List.of(0)));
+        }
         return message.build().toByteArray();
     }
 
     static Member decodeMember(ByteBuffer bytes) throws IOException {
         WorkerMetadata message = WorkerMetadata.parseFrom(bytes);
         Map<String, List<Integer>> ownedShards = new HashMap<>();
-        message.getOwnedShardsMap().forEach((pool, shards) -> ownedShards.put(pool, shards.getIndexesList()));
+        boolean starting = message.getAssignmentGeneration() == UPGRADE_CLAIM_GENERATION;
+        if (!starting) {
+            message.getOwnedShardsMap().forEach((pool, shards) -> ownedShards.put(pool, shards.getIndexesList()));
+        }
         try {
             return new Member(
                     decodeWorker(message.getWorker()),
                     Set.copyOf(message.getOriginsList()),
-                    message.getAssignmentGeneration(),
+                    starting ? 0 : message.getAssignmentGeneration(),
                     ownedShards,
                     message.hasCapacityPercent() ? message.getCapacityPercent() : WarmUp.FULL_CAPACITY_PERCENT,
                     message.getDisconnected());

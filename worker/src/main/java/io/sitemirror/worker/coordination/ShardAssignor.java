@@ -86,7 +86,14 @@ final class ShardAssignor {
                                 .filter(member -> member.origins().contains(origin))
                                 .toList()));
         assignor.addPool(ShardPools.POSITION, identity.positionShardCount(), members);
-        assignor.addPool(ShardPools.LEADER, 1, members);
+        // A leader of the first release shortens the retention of copies.
+        List<Member> upgradedMembers = members.stream()
+                .filter(member -> !member.worker().isLegacy() && !member.disconnected())
+                .toList();
+        boolean hasLegacyMember =
+                members.stream().anyMatch(member -> member.worker().isLegacy());
+        assignor.addPool(
+                ShardPools.LEADER, 1, hasLegacyMember && !upgradedMembers.isEmpty() ? upgradedMembers : members);
         Map<String, List<WorkerInfo>> owners = new HashMap<>();
         assignor.pools.forEach(pool -> owners.put(pool.name, pool.assignFreeShards()));
         return ShardPools.toAssignment(

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.coordination.ShardAssignor.Member;
 import io.sitemirror.worker.proto.ShardAssignment;
+import io.sitemirror.worker.proto.WorkerMetadata;
 import io.sitemirror.worker.testing.DecoderFuzzer;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -40,5 +42,17 @@ class AssignmentCodecTest {
         int hostNameAllowance = 100 * 60;
 
         assertThat(100 * (size + hostNameAllowance)).isLessThan(1_000_000);
+    }
+
+    @Test
+    void onlyAnEarlierReleaseSeesAStartingWorkersClaimToTheLeadership() throws IOException {
+        Member member = Member.of(assignment.leader(), Set.of("east"), null);
+
+        byte[] bytes = AssignmentCodec.encodeMember(member, 1);
+
+        WorkerMetadata message = WorkerMetadata.parseFrom(bytes);
+        assertThat(message.getOwnedShardsMap()).containsOnlyKeys(ShardPools.LEADER);
+        assertThat(message.getAssignmentGeneration()).isEqualTo(Integer.MAX_VALUE);
+        assertThat(AssignmentCodec.decodeMember(ByteBuffer.wrap(bytes))).isEqualTo(member);
     }
 }

@@ -77,6 +77,16 @@ class ShardAssignorTest {
     }
 
     @Test
+    void upgradedWorkerTakesTheLeadershipFromTheFirstRelease() {
+        List<WorkerInfo> workers = new ArrayList<>(createWorkers(2));
+        SiteAssignment initial = assignShards(IDENTITY, workers, null);
+        WorkerInfo upgraded = WorkerInfo.create(new HostPort("127.0.0.1", 7409), 1);
+        workers.add(upgraded);
+
+        assertThat(assignShards(IDENTITY, workers, initial).leader()).isEqualTo(upgraded);
+    }
+
+    @Test
     void disconnectedMajorityKeepsItsShare() {
         List<WorkerInfo> workers = createWorkers(3);
         List<Member> members = workers.stream()
