@@ -4,4 +4,8 @@ Found by an independent stress test: after a step of -120 s and a broker's resta
 metadata back-off, reconnect back-off and request timeouts. It now passes `MonotonicTime`, and the same test was current after 0.6 s.
 
 Test: `BrokerClientTest.requestTimesOutAfterABackwardClockStep`. Its first version stepped the clock before the request was sent, and passed without the fix.
-No cost. Kafka's stock Admin and consumer accept no clock, so topic administration can still wait for the length of a step.
+No cost.
+
+Topic administration uses Kafka's stock clients, which accept no clock. `ClockStepDetector` compares the two clocks every 500 ms. After a backward step of 2 s, an admin client is
+replaced, a consumer is woken and a producer is closed; their callers already retry with a new one. Calling the clients' package-private constructors by reflection was rejected: it would have
+to rebuild their network layers. Test: `ClockStepTest`, which fails without the detection. Cost: calls that are pending at a step fail, also in a command.

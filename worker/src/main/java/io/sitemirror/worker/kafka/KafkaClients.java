@@ -1,17 +1,28 @@
 package io.sitemirror.worker.kafka;
 
+import io.sitemirror.worker.runtime.Cancellable;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.Serializer;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +40,15 @@ public final class KafkaClients {
     private static final long IDLE_MARGIN_MS = 5_000;
 
     private final Map<String, ?> siteProperties;
+    private final Time systemTime;
     private @Nullable SiteEventLoops eventLoops;
 
     public KafkaClients(Map<String, ?> siteProperties) {
+        this(siteProperties, Time.SYSTEM);
+    }
+
+    KafkaClients(Map<String, ?> siteProperties, Time systemTime) {
+        this.systemTime = systemTime;
         this.siteProperties = Map.copyOf(siteProperties);
     }
 
@@ -48,7 +65,7 @@ public final class KafkaClients {
     public KafkaClients withShortRequestTimeout() {
         Map<String, Object> properties = new HashMap<>(siteProperties);
         properties.putIfAbsent(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, "2000");
-        return new KafkaClients(properties);
+        return new KafkaClients(properties, systemTime);
     }
 
     /** Returns a factory whose clients omit a bootstrap server that is frozen now. Blocks for at most 2 s. */
@@ -64,7 +81,7 @@ public final class KafkaClients {
                                 .map(server -> Utils.formatAddress(server.host(), server.port()))
                                 .collect(Collectors.joining(","))));
         loops.release();
-        return new KafkaClients(properties);
+        return new KafkaClients(properties, systemTime);
     }
 
     /** Returns a mutable copy of the client properties, with the client ID {@code sitemirror-<name>} by default. */
@@ -80,10 +97,13 @@ public final class KafkaClients {
         properties.putIfAbsent(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
         // An unused Admin closes its idle connections only when a metadata refresh wakes its thread.
         properties.putIfAbsent(CommonClientConfigs.METADATA_MAX_AGE_CONFIG, IDLE_MARGIN_MS);
-        return Admin.create(properties);
+        return RenewedAdmin.createAdmin(() -> Admin.create(properties), systemTime);
     }
 
-    /** Returns a consumer without a group, which creates no topic and resets its position to the log start. */
+    /**
+     * Returns a consumer without a group, which creates no topic and resets its position to the log start. After a
+     * backward clock step, it throws a {@code WakeupException} so that the caller replaces it.
+     */
     public KafkaConsumer<byte[], byte[]> createConsumer(
             String name, IsolationLevel isolation, Map<String, ?> overrides) {
         Map<String, Object> properties = createStockProperties(name);
@@ -95,7 +115,44 @@ public final class KafkaClients {
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
         properties.putAll(overrides);
-        return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer()) {
+            private final Cancellable watch = ClockStepDetector.watchClock(systemTime, this::wakeup);
+
+            @Override
+            public void close() {
+                watch.cancel();
+                super.close();
+            }
+
+            @Override
+            public void close(CloseOptions options) {
+                watch.cancel();
+                super.close(options);
+            }
+        };
+    }
+
+    /** Returns a producer whose sends fail after a backward clock step, so that the caller replaces it. */
+    public <K> KafkaProducer<K, byte[]> createProducer(Map<String, Object> properties, Serializer<K> keySerializer) {
+        return new KafkaProducer<>(properties, keySerializer, new ByteArraySerializer()) {
+            private final Cancellable watch =
+                    ClockStepDetector.watchClock(systemTime, () -> super.close(Duration.ZERO));
+
+            @Override
+            public Future<RecordMetadata> send(ProducerRecord<K, byte[]> record) {
+                try {
+                    return super.send(record);
+                } catch (IllegalStateException e) {
+                    throw new KafkaException("The producer is closed", e);
+                }
+            }
+
+            @Override
+            public void close(Duration timeout) {
+                watch.cancel();
+                super.close(timeout);
+            }
+        };
     }
 
     /** Starts a thread named {@code name} with its own broker connections. */

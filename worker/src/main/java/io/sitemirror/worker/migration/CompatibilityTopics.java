@@ -180,7 +180,7 @@ public final class CompatibilityTopics implements AutoCloseable {
             properties.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, false);
             properties.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
             properties.put(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
-            producer = new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+            producer = context.clients().createProducer(properties, new ByteArraySerializer());
         }
         return producer;
     }

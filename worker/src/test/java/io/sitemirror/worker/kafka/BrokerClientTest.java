@@ -10,12 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.utils.Time;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -105,31 +103,6 @@ class BrokerClientTest {
                     .as("time until " + description)
                     .isLessThan(TIMEOUT);
             client.poll(10);
-        }
-    }
-
-    private static final class SteppedTime implements Time {
-        private long stepMs;
-
-        @Override
-        public long milliseconds() {
-            return Time.SYSTEM.milliseconds() + stepMs;
-        }
-
-        @Override
-        public long nanoseconds() {
-            return Time.SYSTEM.nanoseconds();
-        }
-
-        @Override
-        public void sleep(long durationMs) {
-            Time.SYSTEM.sleep(durationMs);
-        }
-
-        @Override
-        public void waitObject(Object monitor, Supplier<Boolean> condition, long deadlineMs)
-                throws InterruptedException {
-            Time.SYSTEM.waitObject(monitor, condition, deadlineMs - stepMs);
         }
     }
 }

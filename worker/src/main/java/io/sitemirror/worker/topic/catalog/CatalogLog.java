@@ -14,7 +14,6 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +58,7 @@ public final class CatalogLog {
                 "",
                 ProducerConfig.ENABLE_METRICS_PUSH_CONFIG,
                 false));
-        KafkaProducer<String, byte[]> producer =
-                new KafkaProducer<>(properties, new StringSerializer(), new ByteArraySerializer());
+        KafkaProducer<String, byte[]> producer = clients.createProducer(properties, new StringSerializer());
         try {
             List<Future<RecordMetadata>> results = new ArrayList<>();
             deletions.forEach(entry -> results.add(sendRecord(producer, entry.getKey(), null)));

@@ -1,0 +1,66 @@
+package io.sitemirror.worker.kafka;
+
+import io.sitemirror.worker.runtime.Cancellable;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.utils.Time;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Forwards to an {@link Admin} that is replaced after a backward clock step. Its pending calls then time out. */
+final class RenewedAdmin implements InvocationHandler {
+    private final Supplier<Admin> factory;
+    private final Cancellable watch;
+    private Admin delegate;
+    private boolean closed;
+
+    private RenewedAdmin(Supplier<Admin> factory, Time time) {
+        this.factory = factory;
+        delegate = factory.get();
+        watch = ClockStepDetector.watchClock(time, this::replaceDelegate);
+    }
+
+    static Admin createAdmin(Supplier<Admin> factory, Time time) {
+        return (Admin) Proxy.newProxyInstance(
+                Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, new RenewedAdmin(factory, time));
+    }
+
+    @Override
+    public synchronized @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments)
+            throws Throwable {
+        if (method.getName().equals("close")) {
+            closed = true;
+            watch.cancel();
+        }
+        try {
+            return method.invoke(delegate, arguments);
+        } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+        }
+    }
+
+    private void replaceDelegate() {
+        Admin previous;
+        synchronized (this) {
+            if (closed) {
+                return;
+            }
+            previous = delegate;
+            try {
+                delegate = factory.get();
+            } catch (KafkaException e) {
+                LoggerFactory.getLogger(RenewedAdmin.class)
+                        .warn("Cannot replace the admin client after a backward clock step: {}", e.toString());
+                return;
+            }
+        }
+        // Closing joins the client's thread, whose callbacks may call this proxy.
+        previous.close(Duration.ZERO);
+    }
+}
