@@ -10,4 +10,7 @@
 
 **Test.** `BrokerLogReaderIT.returnsNoOffsetOfAnotherTopicWithTheSameName`; `StaleLeaderLookupTest`, in which a takeover by name copied nothing
 
-**Cost and limits.** Two more local requests per batch of lookups. The offset syncs' lookups still query by name.
+**Cost and limits.** Two more local requests per batch of lookups.
+
+**The offset syncs** had the same mistake, and now also look up by topic ID. They poll every partition's log end, so they confirm the ID only with the first poll of a leader epoch:
+a broker never returns to a deleted topic's log. `PartitionReaderTest` and `SyncTopicReaderTest` failed before; the change in `EpochMonitor` has no test.

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,15 @@ class TranslationSimulationTest {
     private static final class EpochIgnoringReader extends ForwardingLogReader {
         EpochIgnoringReader(LogReader delegate) {
             super(delegate);
+        }
+
+        @Override
+        public Cancellable findEpochEndByTopicId(
+                TopicIdPartition partition,
+                int leaderEpoch,
+                Consumer<LogPosition> onResult,
+                Consumer<KafkaException> onError) {
+            return findEpochEnd(partition.topicPartition(), leaderEpoch, onResult, onError);
         }
 
         @Override

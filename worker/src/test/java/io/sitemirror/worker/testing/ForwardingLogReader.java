@@ -67,4 +67,13 @@ public abstract class ForwardingLogReader implements LogReader {
             Consumer<KafkaException> onError) {
         return delegate.findEpochEnd(partition, leaderEpoch, onResult, onError);
     }
+
+    @Override
+    public Cancellable findEpochEndByTopicId(
+            TopicIdPartition partition,
+            int leaderEpoch,
+            Consumer<LogPosition> onResult,
+            Consumer<KafkaException> onError) {
+        return delegate.findEpochEndByTopicId(partition, leaderEpoch, onResult, onError);
+    }
 }

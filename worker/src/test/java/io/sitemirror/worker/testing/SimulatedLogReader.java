@@ -319,4 +319,17 @@ final class SimulatedLogReader implements LogReader {
             notification.run();
         }
     }
+
+    @Override
+    public Cancellable findEpochEndByTopicId(
+            TopicIdPartition partition,
+            int leaderEpoch,
+            Consumer<LogPosition> onResult,
+            Consumer<KafkaException> onError) {
+        Function<SimulatedLog, LogPosition> handler = log -> {
+            checkTopicId(log, partition.topic(), partition.topicId());
+            return log.findEpochEnd(leaderEpoch);
+        };
+        return new Read<>(partition.topicPartition(), handler, onResult, onError).send();
+    }
 }

@@ -88,4 +88,13 @@ public final class BrokerLogReader implements LogReader {
             Consumer<KafkaException> onError) {
         return epochLookup.submitQuery(partition, leaderEpoch, onResult, onError);
     }
+
+    @Override
+    public Cancellable findEpochEndByTopicId(
+            TopicIdPartition partition,
+            int leaderEpoch,
+            Consumer<LogPosition> onResult,
+            Consumer<KafkaException> onError) {
+        return epochLookup.submitQuery(partition, leaderEpoch, onResult, onError);
+    }
 }

@@ -101,4 +101,14 @@ public record GuardedLogReader(LogReader reader, FaultBoundary boundary) impleme
             }
         }
     }
+
+    @Override
+    public Cancellable findEpochEndByTopicId(
+            TopicIdPartition partition,
+            int leaderEpoch,
+            Consumer<LogPosition> onResult,
+            Consumer<KafkaException> onError) {
+        return reader.findEpochEndByTopicId(
+                partition, leaderEpoch, boundary.guardCallback(onResult), boundary.guardCallback(onError));
+    }
 }

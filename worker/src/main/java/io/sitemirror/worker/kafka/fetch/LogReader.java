@@ -73,4 +73,11 @@ public interface LogReader {
             int leaderEpoch,
             Consumer<LogPosition> onResult,
             Consumer<KafkaException> onError);
+
+    /** Like {@link #findEpochEnd}, but never returns an offset of another topic with the same name. */
+    Cancellable findEpochEndByTopicId(
+            TopicIdPartition partition,
+            int leaderEpoch,
+            Consumer<LogPosition> onResult,
+            Consumer<KafkaException> onError);
 }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.proto.EndedEpoch;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -17,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -218,19 +220,19 @@ public final class EpochMonitor {
                 return;
             }
             requestedEpoch = leaderEpoch;
-            lookup = reader.findEpochEnd(
-                    partition.topicPartition(),
-                    leaderEpoch,
-                    end -> {
-                        lookup = null;
-                        // Brokers reject a lookup from outdated metadata, so the cache has the epoch of the response.
-                        if (updateEpoch() == leaderEpoch) {
-                            samples.reachedOffset = Math.max(samples.reachedOffset, end.offset());
-                            samples.sampleNanos = scheduler.getNanoTime();
-                            samples.recent = true;
-                        }
-                    },
-                    error -> {});
+            Consumer<LogPosition> onEnd = end -> {
+                lookup = null;
+                // Brokers reject a lookup from outdated metadata, so the cache has the epoch of the response.
+                if (updateEpoch() == leaderEpoch) {
+                    samples.reachedOffset = Math.max(samples.reachedOffset, end.offset());
+                    samples.sampleNanos = scheduler.getNanoTime();
+                    samples.recent = true;
+                }
+            };
+            // A leader that has confirmed the topic ID never returns to a deleted topic's log.
+            lookup = samples.recent
+                    ? reader.findEpochEnd(partition.topicPartition(), leaderEpoch, onEnd, error -> {})
+                    : reader.findEpochEndByTopicId(partition, leaderEpoch, onEnd, error -> {});
         }
 
         /** Expires the last sample, also after a pause of this worker, and returns the cached leader epoch or -1. */

@@ -57,6 +57,9 @@ public final class PartitionReader {
     private final List<Operation> operations = new ArrayList<>(0);
     private boolean problemReported;
 
+    /** The epoch of the last lookup by topic ID. A broker never returns to a deleted topic, so polls of the log end need no probes. */
+    private int confirmedEpoch = Integer.MIN_VALUE;
+
     public PartitionReader(
             Scheduler scheduler, LogReader reader, TopicIdPartition partition, ProblemRegistry problems) {
         this.scheduler = scheduler;
@@ -89,20 +92,20 @@ public final class PartitionReader {
     void lookUpOffset(long timestampMs, Consumer<Long> onResult) {
         startLookup(
                 onResult,
-                callback -> reader.listOffset(
-                        partition.topicPartition(),
-                        timestampMs,
-                        IsolationLevel.READ_UNCOMMITTED,
-                        callback,
-                        this::reportProblem));
+                callback -> reader.listOffsetByTopicId(
+                        partition, timestampMs, IsolationLevel.READ_UNCOMMITTED, callback, this::reportProblem));
     }
 
     /** See {@link LogReader#findEpochEnd}. */
     public void lookUpEpochEnd(int leaderEpoch, Consumer<LogPosition> onResult) {
         startLookup(
-                onResult,
-                callback ->
-                        reader.findEpochEnd(partition.topicPartition(), leaderEpoch, callback, this::reportProblem));
+                (LogPosition end) -> {
+                    confirmedEpoch = leaderEpoch;
+                    onResult.accept(end);
+                },
+                callback -> leaderEpoch == confirmedEpoch
+                        ? reader.findEpochEnd(partition.topicPartition(), leaderEpoch, callback, this::reportProblem)
+                        : reader.findEpochEndByTopicId(partition, leaderEpoch, callback, this::reportProblem));
     }
 
     /** Scans the headers of the copied batches from {@code startOffset} up to {@code endOffset}, which {@code maxLeaderEpoch} had reached. */

@@ -38,6 +38,7 @@ final class SyncTopicReader implements LogListener {
     private int activeWaiterCount;
     private long awaitedOffset = Long.MAX_VALUE;
     private long nextOffset = -1;
+    private Uuid openTopicId = Uuid.ZERO_UUID;
     private boolean topicMissing;
     private boolean opened;
     private boolean loaded;
@@ -68,6 +69,7 @@ final class SyncTopicReader implements LogListener {
         opened = true;
         topicMissing = topicId == null;
         if (topicId != null) {
+            openTopicId = topicId;
             cursor = lookUpEndOffset(endOffset -> {
                 nextOffset = Math.max(0, endOffset - historyRecordCount);
                 cursor = reader.openCursor(
@@ -157,8 +159,12 @@ final class SyncTopicReader implements LogListener {
     }
 
     private Cancellable lookUpEndOffset(Consumer<Long> onResult) {
-        return reader.listOffset(
-                partition, LogReader.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED, onResult, errorListener);
+        return reader.listOffsetByTopicId(
+                new TopicIdPartition(openTopicId, partition),
+                LogReader.LATEST_TIMESTAMP,
+                IsolationLevel.READ_UNCOMMITTED,
+                onResult,
+                errorListener);
     }
 
     private void restartStallTimer() {

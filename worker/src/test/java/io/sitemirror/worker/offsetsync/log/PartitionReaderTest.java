@@ -8,6 +8,7 @@ import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedCluster;
+import io.sitemirror.worker.testing.StaleLeaderReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,7 @@ class PartitionReaderTest {
     private final ProblemRegistry problems = new ProblemRegistry();
     private final PartitionReader reader = new PartitionReader(
             scheduler,
-            cluster.createLogReader(scheduler),
+            new StaleLeaderReader(cluster.createLogReader(scheduler), scheduler),
             new TopicIdPartition(cluster.createTopic(COPY.topic(), 1), COPY),
             problems);
     private final List<Object> results = new ArrayList<>();
@@ -44,6 +45,15 @@ class PartitionReaderTest {
         });
         scheduler.advanceTime(Duration.ofSeconds(10));
         assertThat(results).containsExactly("log changed");
+    }
+
+    @Test
+    void ignoresTheOffsetsOfADeletedTopicWithTheSameName() {
+        reader.lookUpLogStart(results::add);
+        reader.lookUpEpochEnd(0, end -> results.add(end.offset()));
+        scheduler.advanceTime(Duration.ofSeconds(5));
+
+        assertThat(results).containsExactly(0L, 0L);
     }
 
     private final class FaultyListener implements PartitionReader.HeaderListener {
