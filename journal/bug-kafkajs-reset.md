@@ -8,4 +8,7 @@
 
 **Test.** `GroupLifecycleTest.commitOfTheEarliestSentinelIsARewindToTheLogStart`
 
-**Cost.** Where the log start is above 0, the position is reported as raised.
+**Second fix.** Where the log start was above 0, that position was `raised`, and `failover` exited with 1. The conversion now takes the local log start, as a Java reset does.
+`MemberResetTest.earliestSentinelIsTheLogStart` shows it. With KafkaJS 2.2.4, the move exited with 0 and replayed the 60 retained records.
+
+**Cost.** Records that only another site retains are no longer replayed there. A deletion in the seconds before the reset can still give `raised`, because the log start is cached.

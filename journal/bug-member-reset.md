@@ -14,5 +14,13 @@
 
 **Cost.** KafkaJS itself applies `fromBeginning` to -1. With `fromBeginning: true`, the group rereads the topic at the site of the reset, but starts at the requested log end at another.
 
-**Open.** A reset to an explicit later offset looks like a short run of a consumer of the plain topic, so it still gives `would skip` until the application has run.
-`MemberResetTest.resetToALaterOffsetDoesNotReplaceTheSubscription` is expected to fail.
+## A reset to a later offset
+
+This looked like a short run of a consumer of the plain topic, and gave `would skip` until the application had run.
+
+**Fix.** Members with KafkaJS's assignor and one topic, which commit within 2 s of joining and leave within 7 s of that, also count as a reset.
+Accepting every short session was rejected, because a batch job of the plain topic would then pass.
+
+**Test.** `MemberResetTest.resetToALaterOffsetDoesNotReplaceTheSubscription` and the one after it. With KafkaJS 2.2.4, the move exited with 0 and delivered the expected 50 records.
+
+**Cost.** A KafkaJS application that drops its pattern, and then only ever runs that briefly, keeps the verdict of its former subscription.

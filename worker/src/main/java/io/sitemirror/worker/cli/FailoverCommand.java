@@ -99,8 +99,13 @@ final class FailoverCommand implements Callable<Integer> {
             output.printLine("No mirrored group matches the regular expression '" + groups + "'.");
             return;
         }
-        output.printLine((report.ready() ? "The groups can start at " : "NOT all groups can start at ")
-                + report.target() + " without repeats: " + summarizeStates(report.groups()) + ".");
+        boolean unverified = report.ready()
+                && report.groups().stream()
+                        .anyMatch(group -> !group.unverifiedTopics().isEmpty());
+        output.printLine(
+                (report.ready() ? "The groups can start at " : "NOT all groups can start at ") + report.target()
+                        + " without repeats" + (unverified ? ", but ONLY IF they subscribe with a pattern: " : ": ")
+                        + summarizeStates(report.groups()) + ".");
         report.unreachableSites()
                 .forEach(
                         name -> output.printLine(
@@ -149,6 +154,11 @@ final class FailoverCommand implements Callable<Integer> {
                     "only its source still has unread records of the deleted",
                     group.unfinishedDeletedTopics(),
                     "Let it read them there first, or start it here without them.");
+            printTopics(
+                    group,
+                    "the target lacks the first records of the new topics",
+                    group.raisedUnreadTopics(),
+                    "If its pattern matches them, let it read them at its source first. Otherwise they cause no skip.");
             if (source != null && group.state() == FailoverReport.State.CONFLICT) {
                 output.printLine("Group " + group.group() + ": its conflict is between "
                         + String.join(", ", group.conflictSites())

@@ -13,13 +13,16 @@ import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,7 @@ final class GroupInspector {
         GroupSummary.Builder summary = describeActivity(group, topics).setListsMirroredTopics(true);
         SubscriptionInspector subscription = new SubscriptionInspector(scope, group);
         subscription.describeMove(target, summary);
+        Set<String> unmatchedTopics = findUnmatchedTopics(group, topics);
         Set<String> unfinishedTopics = new TreeSet<>();
         for (PositionState position : group.positions.values()) {
             OriginPartition origin = scope.findExportedOrigin(position.partition, target);
@@ -54,6 +58,12 @@ final class GroupInspector {
                 continue;
             }
             String targetName = origin.toLocalPartition(target).topic();
+            if (unmatchedTopics.remove(position.partition.topic())) {
+                summary.addUnmatchedTopics(targetName);
+            }
+            if (origin.site().equals(target) && position.getSource().equals(scope.site())) {
+                addEmptyRewoundRanges(position, targetName, summary);
+            }
             int partitionCount = topics.getOriginPartitionCount(position.partition.topic());
             if (position.partition.partition() < partitionCount) {
                 summary.putMirroredTopics(targetName, partitionCount);
@@ -62,6 +72,37 @@ final class GroupInspector {
             }
         }
         return summary.addAllUnfinishedDeletedTopics(unfinishedTopics).build();
+    }
+
+    /** Returns the seeded topics that members at this site have discovered without subscribing to them. */
+    private Set<String> findUnmatchedTopics(GroupState group, TopicInspector topics) {
+        long discoveryTimeMs = group.getDiscoveryTimeMs(shard.state.getCurrentTimeMillis());
+        // A copy can be much younger than the seed that another site made.
+        return topics.listUnreadTopicsBefore(discoveryTimeMs).stream()
+                .filter(topic -> scope.topics().containsKey(topic)
+                        && shard.state.knownTopics.getCreationTimeMs(topic) < discoveryTimeMs)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The origin cannot tell markers and aborted records from others without reading them, but a copy can. */
+    private void addEmptyRewoundRanges(PositionState position, String originName, GroupSummary.Builder summary) {
+        for (Checkpoint further : listCommitsAfterRewind(position)) {
+            if (!mayHaveRecordsBefore(position, further, summary)) {
+                summary.addEmptyRewoundRanges(createRewoundRange(position, originName, further));
+            }
+        }
+    }
+
+    private static GroupSummary.OffsetRange createRewoundRange(
+            PositionState position, String originName, Checkpoint further) {
+        return GroupSummary.OffsetRange.newBuilder()
+                .setTopic(originName)
+                .setPartition(position.partition.partition())
+                .setStartOffset(Objects.requireNonNull(position.findCheckpoint(position.getSource()))
+                        .position()
+                        .offset())
+                .setEndOffset(further.position().offset())
+                .build();
     }
 
     private boolean hasUnreadRecords(PositionState position, GroupSummary.Builder summary) {
@@ -87,6 +128,8 @@ final class GroupInspector {
         Set<String> conflictSites = new TreeSet<>();
         Set<String> commitSources = new TreeSet<>();
         Set<String> clampedTopics = new TreeSet<>();
+        Set<String> raisedUnreadTopics = new TreeSet<>();
+        Set<String> unmatchedTopics = findUnmatchedTopics(group, topics);
         Map<String, Integer> firstMissingPartitions = new TreeMap<>();
         List<GroupSummary.Position> raisedPositions = new ArrayList<>();
         for (PositionState position : group.positions.values()) {
@@ -100,6 +143,10 @@ final class GroupInspector {
                     && position.getTranslationState() != TranslationState.REJECTED) {
                 if (topics.matchesBrokerSidePattern(position.partition.topic()) && isSeedRaised(position, summary)) {
                     summary.setBelowLogStart(true);
+                } else if (!topics.hasBrokerSidePattern()
+                        && !unmatchedTopics.contains(position.partition.topic())
+                        && isSeedRaised(position, summary)) {
+                    raisedUnreadTopics.add(position.partition.topic());
                 }
                 continue;
             }
@@ -144,6 +191,7 @@ final class GroupInspector {
                 .addAllConflictSites(conflictSites)
                 .addAllCommitSources(commitSources)
                 .addAllClampedTopics(clampedTopics)
+                .addAllRaisedUnreadTopics(raisedUnreadTopics)
                 .addAllMissingTopics(firstMissingPartitions.keySet())
                 .putAllFirstMissingPartitions(firstMissingPartitions)
                 .build();
@@ -174,20 +222,31 @@ final class GroupInspector {
 
     /** The late commit of an old consumer looks like a rewind, so an operator must see what it would repeat. */
     private long countRewoundRecords(PositionState position, GroupSummary.Builder summary) {
+        GroupSummary.OffsetRange range = listCommitsAfterRewind(position).stream()
+                .filter(further -> mayHaveRecordsBefore(position, further, summary))
+                .map(further -> createRewoundRange(position, position.partition.topic(), further))
+                .max(Comparator.comparingLong(GroupSummary.OffsetRange::getEndOffset))
+                .orElse(null);
+        if (range == null) {
+            return 0;
+        }
+        if (scope.includesPartition(position.partition) && scope.isOrigin(position.partition)) {
+            summary.addRewoundRanges(range);
+        }
+        return range.getEndOffset() - range.getStartOffset();
+    }
+
+    private static List<Checkpoint> listCommitsAfterRewind(PositionState position) {
         Checkpoint current = position.findCheckpoint(position.getSource());
         if (current == null
                 || !current.version().isRewind()
                 || position.mergeVersions().isIndependent()) {
-            return 0;
+            return List.of();
         }
         return position.getCheckpoints().stream()
                 .filter(other -> other.version().kind() == CheckpointVersion.Kind.COMMIT && other.isAtOrAfter(current))
                 .filter(other -> other.position().offset() > current.position().offset())
-                .filter(other -> mayHaveRecordsBefore(position, other, summary))
-                .mapToLong(
-                        other -> other.position().offset() - current.position().offset())
-                .max()
-                .orElse(0);
+                .toList();
     }
 
     /** Origin offsets that differ only by markers and aborted records have the same offset in a copy. */

@@ -8,13 +8,17 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** Tells which of the topics in which a group has positions it reads, and which still exist. */
 final class TopicInspector {
     private final TopicCatalog catalog;
     private final Set<String> readTopics;
     private final Set<String> expressions;
+    private final Map<String, Long> firstSeedSeconds = new TreeMap<>();
     private boolean subscribes;
 
     TopicInspector(TopicCatalog catalog, GroupState group) {
@@ -32,6 +36,8 @@ final class TopicInspector {
                 if (version.kind() == CheckpointVersion.Kind.COMMIT
                         || (version.kind() == CheckpointVersion.Kind.SEED && !version.passive())) {
                     readTopics.add(position.partition.topic());
+                } else if (version.kind() == CheckpointVersion.Kind.SEED) {
+                    firstSeedSeconds.merge(position.partition.topic(), version.getRun(), Math::min);
                 }
             }
         }
@@ -43,6 +49,18 @@ final class TopicInspector {
      */
     boolean isUnread(String topic) {
         return subscribes && !readTopics.contains(topic);
+    }
+
+    boolean hasBrokerSidePattern() {
+        return !expressions.isEmpty();
+    }
+
+    /** Returns the unread topics whose first seed was made before {@code timeMs}, and which are therefore older. */
+    List<String> listUnreadTopicsBefore(long timeMs) {
+        return firstSeedSeconds.entrySet().stream()
+                .filter(entry -> isUnread(entry.getKey()) && entry.getValue() < TimeUnit.MILLISECONDS.toSeconds(timeMs))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     boolean matchesBrokerSidePattern(String topic) {

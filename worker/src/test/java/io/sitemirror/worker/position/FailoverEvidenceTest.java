@@ -179,10 +179,51 @@ class FailoverEvidenceTest extends PositionScenario {
         runReader(north, 400);
         east.startOffset = 25;
         createDeadLetterTopic(List.of(north, east));
-        State state = runFailover(east, null).state();
+        FailoverReport.Group group = runFailover(east, null);
 
-        KnownBug.expectFailure(
-                "raised-seed-passes-failover", "READY", () -> assertThat(state).isEqualTo(State.WOULD_SKIP));
+        assertThat(group.state()).isEqualTo(State.WOULD_SKIP);
+        assertThat(group.skippedRecordCount()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, WOULD_SKIP", "400, READY"})
+    void raisedSeedIsNoSkipAfterAMetadataRefreshOfTheMembers(int runSeconds, State expected) {
+        runReader(north, 400);
+        north.joinGroup(READER, SimulatedMesh.SITE_NAMES);
+        east.startOffset = 25;
+        createDeadLetterTopic(List.of(north, east));
+        mesh.advanceSeconds(runSeconds);
+        north.leaveGroup(READER);
+
+        assertThat(runFailover(east, null).state()).isEqualTo(expected);
+    }
+
+    @Test
+    void raisedSeedIsNoSkipAfterARestartOfTheMembersAlsoAfterATakeover() {
+        runReader(north, 400);
+        east.startOffset = 25;
+        createDeadLetterTopic(List.of(north, east));
+        mesh.advanceSeconds(10);
+        runReader(north, 500);
+        mesh.advanceSeconds(20);
+        north.killWorkers();
+        north.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertThat(runFailover(east, null).state()).isEqualTo(State.READY);
+    }
+
+    /** East's copy has no record from origin offset 998, because markers follow. */
+    @ParameterizedTest
+    @CsvSource({"998, READY", "997, REWOUND"})
+    void markersAfterAReplayAreNoRepeatsAtTheOrigin(long replayedOffset, State expected) {
+        east.originMarkerCount = 2;
+        runReader(north, 1_000);
+        east.commitPosition(READER, ORIGIN, 10);
+        mesh.advanceSeconds(3);
+        east.commitPosition(READER, ORIGIN, replayedOffset);
+
+        assertThat(runFailover(north, null).state()).isEqualTo(expected);
     }
 
     /** The reader has the documented pattern, and stops before its next metadata refresh shows Harbor's topic. */

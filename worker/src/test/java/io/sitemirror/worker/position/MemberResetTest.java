@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.query.FailoverReport;
@@ -15,6 +14,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** KafkaJS resets a stopped group by joining it with one plain topic, and commits -1 for the log end. */
@@ -68,10 +68,43 @@ class MemberResetTest extends CommitScenario {
     @Test
     void resetToALaterOffsetDoesNotReplaceTheSubscription() {
         resetAsMember(400);
-        State state = runFailoverToEast();
+        assertThat(runFailoverToEast()).isEqualTo(State.READY);
+    }
 
-        KnownBug.expectFailure(
-                "member-reset", "WOULD_SKIP", () -> assertThat(state).isEqualTo(State.READY));
+    @ParameterizedTest
+    @CsvSource({"range, 0, 2", "RoundRobinAssigner, 0, 60", "RoundRobinAssigner, 4, 1"})
+    void consumerOfThePlainTopicThatCommitsOnceReplacesTheSubscription(
+            String assignor, int secondsBeforeCommit, int secondsAfterCommit) {
+        joinWithPlainTopic(assignor);
+        mesh.advanceSeconds(secondsBeforeCommit);
+        commitRawOffset(400);
+        mesh.advanceSeconds(secondsAfterCommit);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertThat(runFailoverToEast()).isEqualTo(State.WOULD_SKIP);
+    }
+
+    @Test
+    void earliestSentinelIsTheLogStart() {
+        mesh.sites.forEach(site -> site.startOffset = 50);
+
+        resetAsMember(-2);
+
+        assertPositions(-2, 50, 50);
+        assertThat(runFailoverToEast()).isEqualTo(State.READY);
+        restartWorkers(north);
+        assertThat(runFailoverToEast()).isEqualTo(State.READY);
+    }
+
+    @Test
+    void earliestSentinelWouldSkipRecordsThatOnlyTheTargetHasDeleted() {
+        north.startOffset = 50;
+        east.startOffset = 60;
+
+        resetAsMember(-2);
+
+        assertThat(runFailoverToEast()).isEqualTo(State.WOULD_SKIP);
     }
 
     @Test
@@ -86,8 +119,12 @@ class MemberResetTest extends CommitScenario {
         assertThat(runFailoverToEast()).isEqualTo(State.WOULD_SKIP);
     }
 
+    private void joinWithPlainTopic(String assignor) {
+        north.coordinator.setSubscribedTopics(GROUP, List.of("orders"), assignor);
+    }
+
     private void resetAsMember(long offset) {
-        north.joinGroup(GROUP, List.of(ORIGIN));
+        joinWithPlainTopic("RoundRobinAssigner");
         commitRawOffset(offset);
         mesh.advanceSeconds(2);
         north.leaveGroup(GROUP);

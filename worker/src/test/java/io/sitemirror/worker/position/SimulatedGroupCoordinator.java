@@ -105,8 +105,14 @@ final class SimulatedGroupCoordinator {
 
     /** Completes a rebalance, and returns the offset of its record. */
     long setSubscribedTopics(String group, List<String> topics) {
+        return setSubscribedTopics(group, topics, "range");
+    }
+
+    long setSubscribedTopics(String group, List<String> topics, String assignor) {
+        LogRecord record = CoordinatorRecords.createClassicGroup(group, topics, 3, assignor);
         return getLog(GroupRecord.TOPIC, group)
-                .appendRecords(List.of(CoordinatorRecords.createClassicGroup(group, topics, 3)));
+                .appendRecords(List.of(new LogRecord(
+                        0, clock.getCurrentTimeMillis(), record.key(), record.value(), record.headers())));
     }
 
     GroupRecord.@Nullable OffsetCommit fetchOffset(String group, TopicPartition partition) {

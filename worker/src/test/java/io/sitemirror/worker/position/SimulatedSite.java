@@ -70,7 +70,9 @@ final class SimulatedSite extends AbstractSite {
             }
             long offset = Math.min(position.offset(), endOffsets.get(origin));
             return new LocalPosition(
-                    offset + getShift(origin) + (offset == endOffsets.get(origin) ? markerCount : 0),
+                    Math.min(offset, endOffsets.get(origin) - originMarkerCount)
+                            + getShift(origin)
+                            + (offset == endOffsets.get(origin) ? markerCount : 0),
                     offset < position.offset() ? LocalPosition.Kind.CLAMPED : LocalPosition.Kind.EXACT);
         }
 
@@ -138,6 +140,9 @@ final class SimulatedSite extends AbstractSite {
 
     /** How many markers follow the last record of every partition. A translation passes them. */
     long markerCount;
+
+    /** How many of the last origin offsets of every partition are markers, which take no offset at this site. */
+    long originMarkerCount;
 
     /** How many records another replicator has appended to every partition. */
     long foreignRecordCount;

@@ -26,6 +26,7 @@ public final class GroupRecordDecoder {
     private static final short STREAMS_MEMBER = 19;
     private static final short STREAMS_TOPOLOGY = 23;
     private static final short FIRST_FLEXIBLE_CLASSIC_VERSION = 4;
+    private static final String KAFKAJS_ASSIGNOR = "RoundRobinAssigner";
 
     private GroupRecordDecoder() {}
 
@@ -88,7 +89,8 @@ public final class GroupRecordDecoder {
         short version = value.readVersion(FIRST_FLEXIBLE_CLASSIC_VERSION);
         boolean isConsumerGroup = value.readText().equals("consumer");
         value.skipBytes(Integer.BYTES); // generation
-        value.skipTexts(2); // protocol, leader
+        boolean kafkaJs = value.readText().equals(KAFKAJS_ASSIGNOR);
+        value.skipTexts(1); // leader
         value.skipBytes(version >= 2 ? Long.BYTES : 0); // currentStateTimestamp
         int memberCount = value.readLength();
         Set<String> topics = new HashSet<>();
@@ -103,7 +105,7 @@ public final class GroupRecordDecoder {
             value.skipBytes(value.readLength()); // assignment
             value.skipTaggedFields();
         }
-        return new Subscription(memberCount > 0, Set.copyOf(topics), "");
+        return new Subscription(memberCount > 0, Set.copyOf(topics), "", kafkaJs);
     }
 
     private static Subscription decodeMember(FieldReader value) {

@@ -6,8 +6,13 @@ import java.util.Set;
  * One record's contribution to what a group reads. While any part has members, the group reads the topics of all parts.
  *
  * @param pattern a pattern that the broker evaluates, or empty; classic consumers report only its matches
+ * @param kafkaJs whether the members use KafkaJS's default assignor; it is not stored
  */
-public record Subscription(boolean hasMembers, Set<String> topics, String pattern) {
+public record Subscription(boolean hasMembers, Set<String> topics, String pattern, boolean kafkaJs) {
     /** The key of the part that marks a share group. */
     public static final String SHARE_GROUP_KEY = "share";
+
+    public Subscription(boolean hasMembers, Set<String> topics, String pattern) {
+        this(hasMembers, topics, pattern, false);
+    }
 }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns local commits into checkpoints in origin coordinates, and seeds partitions that have no commit. */
 public final class CommitConverter {
+    /** The leader epoch that marks a commit of offset 0 as one whose conversion looks up the log start. */
+    static final int LOG_START_EPOCH = -2;
+
     /** The positions whose commits wait for a lookup, with a time before those commits. */
     private final Map<PositionState, Long> waitingSinceNanos = new LinkedHashMap<>();
 
@@ -109,6 +112,9 @@ public final class CommitConverter {
     private @Nullable ConvertedCommit convertCommit(PositionState position, PositionState.LocalCommit commit) {
         TopicPartition partition = position.partition;
         long offset = commit.offset();
+        if (offset == 0 && commit.leaderEpoch() == LOG_START_EPOCH) {
+            return convertLogStart(position, commit);
+        }
         if (offset == CommitApplier.LOG_END_OFFSET) {
             LocalPosition logEnd = offsets.toLocal(
                     partition, new OriginPosition(getOriginId(partition), OriginPosition.UNKNOWN_EPOCH, offset));
@@ -147,6 +153,22 @@ public final class CommitConverter {
                 .filter(checkpoint -> current.contains(checkpoint.version()))
                 .map(Checkpoint::toConvertedCommit)
                 .toList();
+    }
+
+    /** While the log start is unknown, offset 0 is converted, which passes no record either. */
+    private @Nullable ConvertedCommit convertLogStart(PositionState position, PositionState.LocalCommit commit) {
+        long offset = Math.max(0, offsets.findLogStart(position.partition));
+        if (position.getCommittedOffset() == 0 && commit.equals(position.getUnconvertedCommit()) && offset > 0) {
+            state.setCommittedOffset(position, offset, commit.metadata(), false);
+        }
+        return convertCommit(
+                position,
+                new PositionState.LocalCommit(
+                        commit.version(),
+                        offset,
+                        OriginPosition.UNKNOWN_EPOCH,
+                        commit.metadata(),
+                        commit.timestampMs()));
     }
 
     private Uuid getOriginId(TopicPartition partition) {

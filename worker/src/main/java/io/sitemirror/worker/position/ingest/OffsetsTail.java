@@ -95,7 +95,7 @@ public final class OffsetsTail {
                     removeOffset(position, record.offset());
                 }
             } else if (content instanceof GroupRecord.SubscriptionChange change) {
-                changeSubscription(change, batch.leaderEpoch());
+                changeSubscription(change, batch.leaderEpoch(), record.timestamp());
             }
         }
     }
@@ -124,13 +124,14 @@ public final class OffsetsTail {
         }
     }
 
-    private void changeSubscription(GroupRecord.SubscriptionChange change, int leaderEpoch) {
+    private void changeSubscription(GroupRecord.SubscriptionChange change, int leaderEpoch, long timestampMs) {
         GroupState group = state.findOrCreateGroup(change.group());
         if (group == null) {
             return;
         }
         Set<String> previousTopics = group.getSubscribedTopics();
         group.leaderEpoch = leaderEpoch;
+        group.subscriptionTimestampMs = timestampMs;
         boolean presumedDead = group.positions.values().stream().anyMatch(PositionState::isDisplaced);
         state.applySubscription(group, change.key(), change.subscription());
         if (group.getSubscribedTopics().isEmpty()) {
@@ -180,7 +181,8 @@ public final class OffsetsTail {
         }
         GroupRecord.OffsetCommit commit = logged.commit();
         if (commit.offset() == EARLIEST_OFFSET) {
-            commit = new GroupRecord.OffsetCommit(commit.group(), commit.partition(), 0, -1, commit.metadata());
+            commit = new GroupRecord.OffsetCommit(
+                    commit.group(), commit.partition(), 0, CommitConverter.LOG_START_EPOCH, commit.metadata());
         } else if (commit.offset() == LATEST_OFFSET
                 && position.isSubscribed()
                 && position.getCommittedOffset() != PositionState.NO_OFFSET

@@ -62,6 +62,9 @@ public record FailoverAssessment(
                 .toList();
         GroupSummary local = removeDeletedTopics(reported, summaries)
                 .addAllUnfinishedDeletedTopics(unfinishedTopics)
+                .clearRaisedUnreadTopics()
+                .addAllRaisedUnreadTopics(removeUnmatchedTopics(reported, summaries))
+                .setRewoundRecordCount(reported.getRewoundRecordCount() - countEmptyRewoundOffsets(reported, remotes))
                 .setPartlyMirrored(reported.getPartlyMirrored() || isOmittedBySource(reported, remotes))
                 .build();
         List<String> sources =
@@ -98,7 +101,28 @@ public record FailoverAssessment(
                 mergeTopics(remotes, GroupSummary::getMissedTopicsList),
                 mergeTopics(remotes, GroupSummary::getUnverifiedTopicsList),
                 unfinishedTopics,
+                List.copyOf(local.getRaisedUnreadTopicsList()),
                 List.copyOf(local.getConflictSitesList()));
+    }
+
+    /** Returns the raised unread topics that no member has discovered. A site of an earlier release does not tell. */
+    private List<String> removeUnmatchedTopics(GroupSummary local, List<GroupSummary> summaries) {
+        return local.getRaisedUnreadTopicsList().stream()
+                .filter(topic -> summaries.stream()
+                        .filter(summary -> !summary.getSite().equals(target))
+                        .allMatch(remote -> remote.getListsMirroredTopics()
+                                && !remote.getUnmatchedTopicsList().contains(topic)))
+                .toList();
+    }
+
+    private static long countEmptyRewoundOffsets(GroupSummary local, List<GroupSummary> remotes) {
+        Set<GroupSummary.OffsetRange> emptyRanges = remotes.stream()
+                .flatMap(remote -> remote.getEmptyRewoundRangesList().stream())
+                .collect(Collectors.toSet());
+        return local.getRewoundRangesList().stream()
+                .filter(emptyRanges::contains)
+                .mapToLong(range -> range.getEndOffset() - range.getStartOffset())
+                .sum();
     }
 
     /** Keeps only the missing topics that can still arrive. */
@@ -204,7 +228,11 @@ public record FailoverAssessment(
         if (local.getStatefulStreams() || remotes.stream().anyMatch(GroupSummary::getStatefulStreams)) {
             return FailoverReport.State.STATEFUL_STREAMS;
         }
-        if (hasPositions(local, TranslationState.RAISED) || local.getBelowLogStart() || missesTopics(local, remotes)) {
+        // A dark source cannot confirm that a topic is unmatched, and must not block all groups that have one.
+        if (hasPositions(local, TranslationState.RAISED)
+                || local.getBelowLogStart()
+                || missesTopics(local, remotes)
+                || (reachable && local.getRaisedUnreadTopicsCount() > 0)) {
             return FailoverReport.State.WOULD_SKIP;
         }
         if (local.getPartlyMirrored() || remotes.stream().anyMatch(GroupSummary::getPartlyMirrored)) {
@@ -248,6 +276,7 @@ public record FailoverAssessment(
                 || state == FailoverReport.State.PARTLY_MIRRORED
                 || local.getResetPolicyApplies()
                 || local.getGapAhead()
+                || local.getRaisedUnreadTopicsCount() > 0
                 || local.getBelowLogStart()
                 || local.getLookupPending()
                 || missesTopics(local, remotes)

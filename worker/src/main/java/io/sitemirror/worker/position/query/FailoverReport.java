@@ -90,6 +90,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
      * @param missedTopics topics that the group reads at a source, and that its subscription would not match here
      * @param unverifiedTopics topics that have another name here, where brokers do not know the group's pattern
      * @param unfinishedDeletedTopics deleted topics whose unread records a source holds and the target does not
+     * @param raisedUnreadTopics topics that the group has not discovered yet, and whose first records the target lacks
      */
     public record Group(
             String group,
@@ -107,6 +108,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
             List<String> missedTopics,
             List<String> unverifiedTopics,
             List<String> unfinishedDeletedTopics,
+            List<String> raisedUnreadTopics,
             List<String> conflictSites) {}
 
     /** Returns whether there are groups, and all can start at the target with no skip and no repeat. */

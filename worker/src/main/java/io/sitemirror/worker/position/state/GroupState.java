@@ -34,6 +34,9 @@ public final class GroupState {
     /** The leader epoch of the last {@code __consumer_offsets} record that the group's own clients caused. */
     public int leaderEpoch = -1;
 
+    /** The timestamp of the last subscription record that this owner has read, or 0. */
+    public long subscriptionTimestampMs;
+
     /** When a local checkpoint last changed, or the group was loaded. */
     public long exportNanos;
 
@@ -54,6 +57,7 @@ public final class GroupState {
     private @Nullable Set<String> subscribedTopics;
     private Set<String> restoredTopics = Set.of();
     private @Nullable MemberSession session;
+    private long discoveryTimeMs;
     private boolean lastActiveSite;
     private boolean movedAway;
     private long lastCommitTimeMs;
@@ -121,7 +125,7 @@ public final class GroupState {
             if (subscribedTopics.isEmpty()) {
                 endSession();
             } else {
-                session = session == null ? new MemberSession(lastSubscribedTopics) : session;
+                session = session == null ? createSession() : session;
                 lastSubscribedTopics = subscribedTopics;
                 patterns = subscriptions.values().stream()
                         .map(Subscription::pattern)
@@ -135,11 +139,38 @@ public final class GroupState {
         return subscribedTopics;
     }
 
+    private MemberSession createSession() {
+        return new MemberSession(
+                lastSubscribedTopics,
+                subscriptionTimestampMs,
+                subscriptions.values().stream().anyMatch(Subscription::kafkaJs));
+    }
+
     private void endSession() {
-        if (session != null && session.isResetOnly(lastSubscribedTopics)) {
+        if (session != null && session.isResetOnly(lastSubscribedTopics, subscriptionTimestampMs)) {
             lastSubscribedTopics = session.formerTopics;
+        } else {
+            discoveryTimeMs = getDiscoveryTimeMs(subscriptionTimestampMs);
         }
         session = null;
+    }
+
+    /**
+     * Returns a time such that members have compared all older local topics with their client-side pattern, or 0.
+     *
+     * @param nowMs a time at which the current members, if any, were still in the group
+     */
+    public long getDiscoveryTimeMs(long nowMs) {
+        return session == null ? discoveryTimeMs : Math.max(discoveryTimeMs, session.getDiscoveryTimeMs(nowMs));
+    }
+
+    /** Returns the discovery time of the members that have left. */
+    public long getStoredDiscoveryTimeMs() {
+        return discoveryTimeMs;
+    }
+
+    public void restoreDiscoveryTime(long timeMs) {
+        discoveryTimeMs = Math.max(discoveryTimeMs, timeMs);
     }
 
     /** Records a commit of a member, which is a {@code reset} if no consumption explains it. */

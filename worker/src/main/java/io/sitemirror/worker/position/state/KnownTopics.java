@@ -100,6 +100,12 @@ public final class KnownTopics {
         return creation != null && creation.observed() ? creation.timeMs() : -1;
     }
 
+    /** Returns when this owner learned of {@code topic}, or -1 if it was not new to the shard. */
+    public long getCreationTimeMs(String topic) {
+        Creation creation = creations.get(topic);
+        return creation == null ? -1 : creation.timeMs();
+    }
+
     boolean hasNewPartitions() {
         return !previousPartitionCounts.isEmpty();
     }

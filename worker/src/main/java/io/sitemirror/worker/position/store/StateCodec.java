@@ -117,6 +117,7 @@ public final class StateCodec {
                                         new Lineage(stored.getStartId(), VersionVector.of(stored.getRewindsMap())))
                                 .toList());
                 GroupState group = state.getOrCreateGroup(key.getGroup());
+                group.restoreDiscoveryTime(block.getDiscoveryTimeMs());
                 for (Position stored : block.getPositionsList()) {
                     TopicPartition partition =
                             new TopicPartition(tables.topics().get(stored.getTopicIndex()), stored.getPartition());
@@ -136,7 +137,8 @@ public final class StateCodec {
     }
 
     private static KeyValue encodeBlock(PositionBlock block, Map<CheckpointVersion, CheckpointGeneration> versions) {
-        StoredPositionBlock.Builder value = StoredPositionBlock.newBuilder();
+        StoredPositionBlock.Builder value =
+                StoredPositionBlock.newBuilder().setDiscoveryTimeMs(block.group.getStoredDiscoveryTimeMs());
         BlockTables tables =
                 new BlockTables(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (PositionState position : block.positions) {

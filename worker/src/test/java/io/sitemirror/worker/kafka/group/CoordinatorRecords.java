@@ -43,9 +43,13 @@ public final class CoordinatorRecords {
 
     /** Returns a classic group with one member per topic. */
     public static LogRecord createClassicGroup(String group, List<String> topics, int version) {
+        return createClassicGroup(group, topics, version, "range");
+    }
+
+    public static LogRecord createClassicGroup(String group, List<String> topics, int version, String assignor) {
         GroupMetadataValue value = new GroupMetadataValue()
                 .setProtocolType("consumer")
-                .setProtocol("range")
+                .setProtocol(assignor)
                 .setLeader(null);
         for (String topic : topics) {
             value.members()
