@@ -5,6 +5,7 @@ import io.sitemirror.worker.config.LinkConfig;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.relay.RelayTransport;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.Service;
@@ -48,7 +49,7 @@ public final class LinkBudgets implements AutoCloseable {
     private LinkBudgets(
             String site, Transport transport, LinkPacers pacers, Membership membership, ProblemRegistry problems) {
         this.site = site;
-        this.transport = transport;
+        this.transport = new RelayTransport(site, transport, pacers.getScheduler(), membership);
         this.pacers = pacers;
         this.membership = membership;
         this.problems = problems;
@@ -66,7 +67,7 @@ public final class LinkBudgets implements AutoCloseable {
             ProblemRegistry problems) {
         LinkBudgets budgets = new LinkBudgets(site, transport, pacers, membership, problems);
         budgets.scheduler.execute(() -> budgets.subscribeToInputs(config));
-        transport.listen(Service.BUDGET, budgets.scheduler, budgets::acceptHolder);
+        budgets.transport.listen(Service.BUDGET, budgets.scheduler, budgets::acceptHolder);
         return budgets;
     }
 

@@ -31,7 +31,7 @@ public final class GroupMembership implements Membership, AutoCloseable {
     private final CompletableFuture<Boolean> left = new CompletableFuture<>();
     private final WorkerContext context;
     private final Runnable stopScheduler;
-    private @Nullable SiteCoordinator coordinator;
+    private volatile @Nullable SiteCoordinator coordinator;
     private boolean leaving;
 
     @SuppressWarnings("FutureReturnValueIgnored") // The stage only submits a task, and the identity never fails.
@@ -77,6 +77,11 @@ public final class GroupMembership implements Membership, AutoCloseable {
     @Override
     public ObservableValue<Map<String, SiteAssignment>> getAssignments() {
         return assignments;
+    }
+
+    @Override
+    public boolean isSiteReachable(String otherSite) {
+        return coordinator != null && coordinator.isSiteReachable(otherSite);
     }
 
     @Override

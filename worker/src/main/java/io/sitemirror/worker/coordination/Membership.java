@@ -18,6 +18,9 @@ public interface Membership {
     /** Returns the last known assignment by site, including the local one. A site is absent until first heard from. */
     ObservableValue<Map<String, SiteAssignment>> getAssignments();
 
+    /** Returns whether this worker or a local peer currently receives the assignment of {@code otherSite}. */
+    boolean isSiteReachable(String otherSite);
+
     /**
      * Calls {@code callback} with the local assignment once the group coordinator has confirmed it in a request sent
      * after this call. A fenced task does this before it fences again.

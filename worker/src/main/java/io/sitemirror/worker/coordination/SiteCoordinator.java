@@ -57,6 +57,11 @@ final class SiteCoordinator {
         return member;
     }
 
+    /** This method is thread-safe. */
+    boolean isSiteReachable(String site) {
+        return connectivity.isSiteReachable(site);
+    }
+
     void stop(Runnable onDone) {
         tickTimer.cancel();
         configSubscription.cancel();
@@ -72,10 +77,18 @@ final class SiteCoordinator {
         memberLookup.onTick();
         failureDetector.onTick();
         remoteSites.values().forEach(tracker -> tracker.onTick(configDigests));
-        connectivity.onTick(remoteSites.keySet(), getReachableSites(), failureDetector.getHeartbeats());
+        connectivity.onTick(remoteSites.keySet(), getReachableSites(), failureDetector.getHeartbeats(), needsLocalPeer());
         member.setDisconnected(connectivity.isDisconnected());
         announceState();
         heartbeatAnnouncer.sendToAll();
+    }
+
+    /** A link's owner leases to its own workers, and only a local worker may relay that. Of two workers, the leader stays. */
+    private boolean needsLocalPeer() {
+        SiteAssignment assignment = member.getAssignment();
+        return assignment != null
+                && (assignment.workers().size() > 2 || !assignment.leader().equals(context.self()))
+                && context.config().get().links().values().stream().anyMatch(link -> link.site().equals(context.site()));
     }
 
     private void onConfigChange(MirrorConfig config) {

@@ -11,7 +11,10 @@ public enum Service {
     POSITIONS(7, Lane.CONTROL),
     RECORDS(8, Lane.DATA),
     DIGESTS(9, Lane.DATA),
-    END_OFFSETS(10, Lane.CONTROL);
+    END_OFFSETS(10, Lane.CONTROL),
+    TOPICS_RELAY(11, Lane.CONTROL),
+    BUDGET_RELAY(12, Lane.CONTROL),
+    CHECKPOINTS_RELAY(13, Lane.CONTROL);
 
     private final int wireId;
     private final Lane lane;
@@ -23,6 +26,10 @@ public enum Service {
 
     public int getWireId() {
         return wireId;
+    }
+
+    public boolean carriesLeases() {
+        return this == BUDGET || this == BUDGET_RELAY;
     }
 
     public Lane getLane() {

@@ -4,6 +4,7 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.coordination.relay.RelayTransport;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
@@ -105,7 +106,7 @@ final class PositionMirror {
             ObservableValue<MirrorConfig> config,
             ObservableValue<TopicCatalog> catalog) {
         this.site = site;
-        this.transport = transport;
+        this.transport = new RelayTransport(site, transport, context.scheduler(), membership);
         this.membership = membership;
         this.config = config;
         this.catalog = catalog;

@@ -85,6 +85,21 @@ class LinkBudgetsTest {
         assertThat(link.outboundWire.getPeakRate()).isBetween(400_000L, 500_000L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void workerWithoutAPathToTheLeaderGetsALease(boolean atOwnerSite) {
+        Worker worker = (atOwnerSite ? link.harbor : link.north).members.get(1);
+        worker.followReachability(link.network);
+        link.network.cut(
+                worker.getSelf().address(), link.harbor.members.get(0).getSelf().address());
+        link.simulation.advanceTime(ofSeconds(10));
+
+        worker.data.startBacklog();
+        link.simulation.advanceTime(ofMillis(500));
+
+        assertThat(link.measureUtilization(worker.site.wire, ofSeconds(10))).isGreaterThan(0.95);
+    }
+
     @Test
     void endsUnequalBacklogsTogether() {
         SimulatedLoad small = link.north.members.get(0).data;

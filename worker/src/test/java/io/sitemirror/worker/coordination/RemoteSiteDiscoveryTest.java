@@ -14,6 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RemoteSiteDiscoveryTest {
+    private static final String NORTH_LINK = "links: {uplink: {site: north, peers: [harbor], budget: 4Mbit}}";
+
     private final SimulatedDeployment deployment = new SimulatedDeployment(2);
     private final Site north = deployment.addSite("north", 3);
     private final Site harbor = deployment.addSite("harbor", 1);
@@ -144,6 +146,27 @@ class RemoteSiteDiscoveryTest {
         deployment.network.healAll();
         deployment.advanceMillis(25_000);
         assertThat(north.getAssignment().positionOwners()).contains(isolated);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void onlyWorkersThatReachTheLeaderOfALinksOwnerKeepShards(int workerCount) {
+        north.config.set(TestConfigs.createThreeSites(NORTH_LINK));
+        north.getRunningWorkers().stream().skip(workerCount).forEach(worker -> worker.process().kill());
+        deployment.waitUntilConverged();
+        WorkerInfo isolated = north.getAssignment().leader();
+        north.getRunningWorkers().forEach(peer -> deployment.network.cut(isolated.address(), peer.getAddress()));
+
+        for (int checkCount = 0; checkCount < 4; checkCount++) {
+            deployment.advanceMillis(30_000);
+            SiteAssignment assignment = north.getAssignment();
+            assertThat(ShardPools.getOwners(assignment).values().stream().flatMap(List::stream))
+                    .allMatch(owner -> owner.equals(isolated) == assignment.leader().equals(isolated));
+        }
+
+        deployment.network.healAll();
+        deployment.advanceMillis(25_000);
+        assertThat(north.getAssignment().positionOwners().stream().distinct()).hasSize(workerCount);
     }
 
     @Test

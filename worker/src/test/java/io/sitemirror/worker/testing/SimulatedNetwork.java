@@ -100,6 +100,10 @@ public final class SimulatedNetwork {
         simulation.execute(this::checkEndpoints);
     }
 
+    public boolean areSitesConnected(String firstSite, String secondSite) {
+        return !cuts.contains(new Route<>(firstSite, secondSite)) && !cuts.contains(new Route<>(secondSite, firstSite));
+    }
+
     public void healAll() {
         cuts.clear();
         simulation.execute(this::checkEndpoints);

@@ -146,7 +146,7 @@ final class FrameSender implements PacedFlow {
 
     @Override
     public Priority getPriority() {
-        if (service == Service.BUDGET) {
+        if (service.carriesLeases()) {
             return Priority.LEASE;
         }
         // A new leader grants leases only once it knows the assignments of the other sites.

@@ -221,7 +221,7 @@ final class SessionRegistry implements Session.Observer {
         if (pacer == null) {
             return true;
         }
-        if (service != Service.BUDGET && !openSessionCounts.containsKey(peerSite) && !pacer.canProbe()) {
+        if (!service.carriesLeases() && !openSessionCounts.containsKey(peerSite) && !pacer.canProbe()) {
             return false;
         }
         pacer.addProbeBytes(4 * DIAL_SIZE);
