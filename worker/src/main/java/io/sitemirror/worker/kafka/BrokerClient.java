@@ -57,6 +57,7 @@ public final class BrokerClient {
     private final Map<Integer, Node> unlistedBrokers = new HashMap<>();
     private final Metrics metrics = new Metrics();
     private final BufferRecycler buffers = new BufferRecycler();
+    private final ConnectionLimit connectionLimit = new ConnectionLimit();
     private final ConnectionRouter router;
 
     /** The connections that queued requests are waiting to be established. */
@@ -192,6 +193,11 @@ public final class BrokerClient {
                 .computeIfAbsent(node.idString(), id -> new SendQueue(node, new ArrayDeque<>()))
                 .requests()
                 .add(request);
+    }
+
+    /** Returns how many indexes of {@code range} may currently be used, lowest first. */
+    public int getConnectionCount(ConnectionRange range) {
+        return range.getCount(connectionLimit.allowsExtendedRanges(this, time.milliseconds()));
     }
 
     /** Returns whether the broker has recently refused this connection while it served another. */

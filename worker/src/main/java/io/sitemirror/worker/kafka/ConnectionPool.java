@@ -5,12 +5,10 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.apache.kafka.common.Node;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +29,14 @@ public final class ConnectionPool {
 
     private final Map<Integer, BrokerConnections> brokers = new HashMap<>();
     private final ConnectionRange range;
-    private final Supplier<List<Node>> clusterNodes;
+    private final IntSupplier connectionCount;
 
     public ConnectionPool(ConnectionRange range, BrokerClient client) {
-        this(range, () -> client.getMetadata().fetch().nodes());
+        this(range, () -> client.getConnectionCount(range));
     }
 
-    ConnectionPool(ConnectionRange range, Supplier<List<Node>> clusterNodes) {
-        this.clusterNodes = clusterNodes;
+    ConnectionPool(ConnectionRange range, IntSupplier connectionCount) {
+        this.connectionCount = connectionCount;
         this.range = range;
     }
 
@@ -68,7 +66,7 @@ public final class ConnectionPool {
 
         /** A sixth is reserved for keys without a connection, so that one stalled key cannot take all. */
         boolean hasUnreservedConnection() {
-            return getIdleCount() > range.getCount(clusterNodes.get()) / 6;
+            return getIdleCount() > connectionCount.getAsInt() / 6;
         }
 
         void startRequests() {
@@ -78,7 +76,7 @@ public final class ConnectionPool {
         }
 
         private int getIdleCount() {
-            return range.getCount(clusterNodes.get()) - busyIndexes.cardinality();
+            return connectionCount.getAsInt() - busyIndexes.cardinality();
         }
 
         private @Nullable Object findNextKey() {

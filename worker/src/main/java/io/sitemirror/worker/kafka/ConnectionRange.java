@@ -1,9 +1,7 @@
 package io.sitemirror.worker.kafka;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +31,9 @@ public enum ConnectionRange {
         this.singleBrokerCount = singleBrokerCount;
     }
 
-    /** Returns how many of the range's indexes may be used, lowest first. Bootstrap addresses have negative IDs. */
-    public int getCount(List<Node> brokers) {
-        return brokers.size() == 1 && brokers.get(0).id() >= 0 ? singleBrokerCount : count;
+    /** Returns how many of the range's indexes may be used, lowest first. {@link ConnectionLimit} decides {@code extended}. */
+    public int getCount(boolean extended) {
+        return extended ? singleBrokerCount : count;
     }
 
     public int getFirstIndex() {

@@ -5,21 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.Test;
 
 class ConnectionPoolTest {
-    private final List<Node> brokers =
-            new ArrayList<>(List.of(new Node(1, "first", 9092), new Node(2, "second", 9092)));
+    private boolean extended;
 
     @Test
     void singleBrokerGetsMoreConnections() {
-        ConnectionPool pool = new ConnectionPool(ConnectionRange.GROUP_WRITE, () -> brokers);
+        ConnectionPool pool =
+                new ConnectionPool(ConnectionRange.GROUP_WRITE, () -> ConnectionRange.GROUP_WRITE.getCount(extended));
         List<ConnectionPool.Lease> leases = new ArrayList<>();
         IntStream.range(0, 100).forEach(key -> pool.acquireConnection(1, key, leases::add));
         assertThat(leases).hasSize(12);
 
-        brokers.remove(1);
+        extended = true;
         leases.get(0).release().run();
 
         assertThat(leases).hasSize(100);
@@ -27,7 +26,8 @@ class ConnectionPoolTest {
 
     @Test
     void burstOfOneKeyLeavesConnectionsForOthers() {
-        ConnectionPool pool = new ConnectionPool(ConnectionRange.GROUP_WRITE, () -> brokers);
+        ConnectionPool pool =
+                new ConnectionPool(ConnectionRange.GROUP_WRITE, () -> ConnectionRange.GROUP_WRITE.getCount(extended));
         List<Integer> stalledIndexes = new ArrayList<>();
         List<Integer> otherIndexes = new ArrayList<>();
 
@@ -42,8 +42,9 @@ class ConnectionPoolTest {
 
     @Test
     void requestTakesTheFirstConnectionThatBecomesIdle() {
-        ConnectionPool pool = new ConnectionPool(ConnectionRange.TRANSACTION, () -> brokers);
-        int connectionCount = ConnectionRange.TRANSACTION.getCount(brokers);
+        ConnectionPool pool =
+                new ConnectionPool(ConnectionRange.TRANSACTION, () -> ConnectionRange.TRANSACTION.getCount(extended));
+        int connectionCount = ConnectionRange.TRANSACTION.getCount(extended);
         List<ConnectionPool.Lease> leases = new ArrayList<>();
         IntStream.rangeClosed(0, connectionCount).forEach(key -> pool.acquireConnection(1, key, leases::add));
         assertThat(leases).hasSize(connectionCount);

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -53,9 +52,9 @@ final class FetchContext {
     /** The fetchers of one broker and isolation level. */
     record Fetchers(List<CatchUpFetcher> catchUps, TailFetcher tail) {
         /** Many brokers provide concurrency by themselves, so fewer connections to each are used. */
-        CatchUpFetcher selectCatchUp(int brokerCount) {
+        CatchUpFetcher selectCatchUp(int allowedCount, int brokerCount) {
             int usableCount = Math.min(
-                    catchUps.size(),
+                    allowedCount,
                     Math.max(MIN_CATCH_UP_FETCHER_COUNT, TOTAL_CATCH_UP_FETCHER_COUNT / Math.max(1, brokerCount)));
             return Collections.min(
                     catchUps.subList(0, usableCount), Comparator.comparingInt(CatchUpFetcher::getCursorCount));
@@ -105,21 +104,28 @@ final class FetchContext {
 
     CatchUpFetcher selectCatchUpFetcher(int brokerId, IsolationLevel isolation) {
         return getFetchers(brokerId, isolation)
-                .selectCatchUp(metadata.fetch().nodes().size());
+                .selectCatchUp(
+                        eventLoop.getBrokerClient().getConnectionCount(getRange(isolation)) - 1,
+                        metadata.fetch().nodes().size());
     }
 
     Fetchers getFetchers(int brokerId, IsolationLevel isolation) {
         return fetchers.computeIfAbsent(new FetchersKey(brokerId, isolation), key -> {
-            ConnectionRange range = isolation == IsolationLevel.READ_COMMITTED
-                    ? ConnectionRange.COMMITTED_FETCH
-                    : ConnectionRange.UNCOMMITTED_FETCH;
+            ConnectionRange range = getRange(isolation);
             int firstIndex = range.getFirstIndex();
             return new Fetchers(
-                    IntStream.range(1, range.getCount(metadata.fetch().nodes()))
-                            .mapToObj(index -> new CatchUpFetcher(this, brokerId, firstIndex + index, isolation))
+                    range.getIndexes()
+                            .skip(1)
+                            .mapToObj(index -> new CatchUpFetcher(this, brokerId, index, isolation))
                             .toList(),
                     new TailFetcher(this, brokerId, firstIndex, isolation, tailSchedule));
         });
+    }
+
+    private static ConnectionRange getRange(IsolationLevel isolation) {
+        return isolation == IsolationLevel.READ_COMMITTED
+                ? ConnectionRange.COMMITTED_FETCH
+                : ConnectionRange.UNCOMMITTED_FETCH;
     }
 
     @Nullable

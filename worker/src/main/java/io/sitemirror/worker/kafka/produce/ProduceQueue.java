@@ -35,6 +35,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the batches for one broker into requests, whatever their producer IDs. A broker handles the requests of one
@@ -90,6 +91,7 @@ final class ProduceQueue {
     private final BrokerClient brokers;
     private final int brokerId;
     private final boolean bulk;
+    private final ConnectionRange connections;
     private final int connectionCount;
 
     /** Creates a queue; the two values of {@code bulk} select disjoint connections. */
@@ -98,14 +100,8 @@ final class ProduceQueue {
         this.brokerId = brokerId;
         this.bulk = bulk;
         brokers = eventLoop.getBrokerClient();
-        ConnectionRange connections = bulk ? ConnectionRange.BULK_PRODUCE : ConnectionRange.PRODUCE;
-        // Small batches share requests, so further connections would only add requests.
-        int allowedCount =
-                connections.getCount(bulk ? brokers.getMetadata().fetch().nodes() : List.of());
-        connections
-                .getIndexes()
-                .limit(Math.min(allowedCount, maxConnectionCount))
-                .forEach(idleConnections::add);
+        connections = bulk ? ConnectionRange.BULK_PRODUCE : ConnectionRange.PRODUCE;
+        connections.getIndexes().limit(maxConnectionCount).forEach(idleConnections::add);
         connectionCount = idleConnections.size();
     }
 
@@ -118,10 +114,7 @@ final class ProduceQueue {
 
     private void sendRequests() {
         while (!unsentAppends.isEmpty() && !idleConnections.isEmpty()) {
-            Integer connectionIndex = idleConnections.stream()
-                    .filter(index -> !brokers.isRefused(brokerId, index))
-                    .findFirst()
-                    .orElse(idleConnections.size() == connectionCount ? idleConnections.peek() : null);
+            Integer connectionIndex = selectConnection();
             if (connectionIndex == null) {
                 return;
             }
@@ -132,6 +125,19 @@ final class ProduceQueue {
             }
             request.compressAndSend();
         }
+    }
+
+    /** Returns an idle connection. A refused one is tried again only if no request is in flight. */
+    private @Nullable Integer selectConnection() {
+        // Small batches share requests, so further connections would only add requests.
+        int endIndex = connections.getFirstIndex()
+                + (bulk ? brokers.getConnectionCount(connections) : connections.getCount(false));
+        List<Integer> indexes =
+                idleConnections.stream().filter(index -> index < endIndex).toList();
+        return indexes.stream()
+                .filter(index -> !brokers.isRefused(brokerId, index))
+                .findFirst()
+                .orElse(idleConnections.size() == connectionCount ? indexes.get(0) : null);
     }
 
     private final class Request {
