@@ -40,6 +40,7 @@ static struct direction directions[2];
 static atomic_bool cut_by_ms[MAX_DURATION_MS];
 static atomic_bool link_cut;
 static atomic_bool stop_requested;
+static int tunnel_bytes;
 static double start_time, delay_seconds, loss_probability, bytes_per_second;
 
 static double get_time(void) {
@@ -73,7 +74,7 @@ static bool admit_packet(struct direction *direction, struct packet *packet, dou
     if (link_cut || departure_time > now + QUEUE_SECONDS) {
         return false;
     }
-    direction->queue_end_time = departure_time + packet->size / bytes_per_second;
+    direction->queue_end_time = departure_time + (packet->size + tunnel_bytes) / bytes_per_second;
     packet->delivery_time = direction->queue_end_time + delay_seconds;
     return rand_r(&direction->random_state) >= loss_probability * RAND_MAX;
 }
@@ -92,7 +93,7 @@ static void *forward_packets(void *argument) {
                 break;
             }
             idle = false;
-            direction->bytes_by_ms[millisecond] += packet->size;
+            direction->bytes_by_ms[millisecond] += packet->size + tunnel_bytes;
             tail += admit_packet(direction, packet, now);
         }
         for (int count = 0; count < BATCH_SIZE / 2 && head != tail; count++, head++) {
@@ -113,13 +114,14 @@ static void *forward_packets(void *argument) {
 }
 
 int main(int argc, char **argv) {
-    if (argc != 4 || atof(argv[3]) <= 0) {
-        fprintf(stderr, "usage: %s ROUND_TRIP_MS LOSS_PERCENT CAPACITY_MBIT\n", argv[0]);
+    if (argc != 5 || atof(argv[3]) <= 0) {
+        fprintf(stderr, "usage: %s ROUND_TRIP_MS LOSS_PERCENT CAPACITY_MBIT TUNNEL_BYTES\n", argv[0]);
         return 2;
     }
     delay_seconds = atof(argv[1]) / 2000;
     loss_probability = atof(argv[2]) / 100;
     bytes_per_second = atof(argv[3]) * 125000;
+    tunnel_bytes = atoi(argv[4]);
     start_time = get_time();
     signal(SIGUSR1, handle_signal);
     signal(SIGUSR2, handle_signal);

@@ -5,6 +5,8 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.sitemirror.worker.link.pacing.WireSize;
+import java.net.Inet6Address;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Counters from Linux's {@code struct tcp_info}. The segment counts wrap.
  *
  * @param sentBytes the payload sent, including retransmissions
+ * @param headerSize the bytes on the wire that each segment adds to its payload
  */
 record TcpStatistics(
         int retransmittedSegments,
@@ -21,9 +24,11 @@ record TcpStatistics(
         long minRoundTripNanos,
         int sentDataSegments,
         long sentBytes,
-        int outOfOrderSegments) {
-    static final TcpStatistics INITIAL = new TcpStatistics(0, 0, 0, 0, 0, 0, 0);
+        int outOfOrderSegments,
+        int headerSize) {
+    static final TcpStatistics INITIAL = new TcpStatistics(0, 0, 0, 0, 0, 0, 0, WireSize.HEADER_SIZE);
 
+    private static final int TCPI_SND_MSS = 16;
     private static final int TCPI_TOTAL_RETRANS = 100;
     private static final int TCPI_SEGS_OUT = 136;
     private static final int TCPI_NOTSENT_BYTES = 144;
@@ -48,6 +53,8 @@ record TcpStatistics(
             return null;
         }
         info.clear().order(ByteOrder.nativeOrder());
+        boolean ipv6 =
+                channel.remoteAddress() instanceof InetSocketAddress peer && peer.getAddress() instanceof Inet6Address;
         return new TcpStatistics(
                 info.getInt(TCPI_TOTAL_RETRANS),
                 info.getInt(TCPI_SEGS_OUT),
@@ -55,7 +62,8 @@ record TcpStatistics(
                 Integer.toUnsignedLong(info.getInt(TCPI_MIN_RTT)) * 1_000,
                 info.getInt(TCPI_DATA_SEGS_OUT),
                 info.getLong(TCPI_BYTES_SENT),
-                info.getInt(TCPI_RCV_OOOPACK));
+                info.getInt(TCPI_RCV_OOOPACK),
+                WireSize.getHeaderSize(info.getInt(TCPI_SND_MSS), ipv6));
     }
 
     /** Returns the bytes on the wire that the socket has sent, or accepted for sending, since {@code previous}. */
@@ -64,7 +72,7 @@ record TcpStatistics(
         int acknowledgementCount = segmentCount - (sentDataSegments - previous.sentDataSegments);
         int selectiveCount = Math.min(acknowledgementCount, outOfOrderSegments - previous.outOfOrderSegments);
         return (sentBytes - previous.sentBytes)
-                + (long) segmentCount * WireSize.HEADER_SIZE
+                + (long) segmentCount * headerSize
                 + (long) selectiveCount * MAX_SACK_OPTION_SIZE
                 + (WireSize.addHeaders(unsentBytes) - WireSize.addHeaders(previous.unsentBytes));
     }

@@ -8,7 +8,21 @@ public final class WireSize {
     static final int SEGMENT_SIZE = 1448;
     static final int PACKET_SIZE = SEGMENT_SIZE + HEADER_SIZE;
 
+    private static final int IPV6_HEADER_SIZE = 40 + 32;
+
+    /** Leaves the smallest MTU that IPv6 permits. */
+    private static final int MAX_TUNNEL_OVERHEAD = PACKET_SIZE - 1280;
+
     private WireSize() {}
+
+    /**
+     * Returns the headers of each packet on a path whose segments hold {@code maxSegmentSize} bytes. What a full packet
+     * lacks to 1500 bytes is attributed to a tunnel, which a socket cannot tell from a link with a small MTU.
+     */
+    public static int getHeaderSize(int maxSegmentSize, boolean ipv6) {
+        int innerSize = ipv6 ? IPV6_HEADER_SIZE : HEADER_SIZE;
+        return Math.max(innerSize, Math.min(PACKET_SIZE - maxSegmentSize, innerSize + MAX_TUNNEL_OVERHEAD));
+    }
 
     /** Returns the bytes on the wire for one write of {@code payloadSize} bytes. */
     public static long addHeaders(long payloadSize) {
