@@ -28,7 +28,11 @@ final class ConnectivityMonitor {
         return sitesReachableByAnyWorker.contains(site);
     }
 
-    void onTick(Collection<String> otherSites, List<String> reachableSites, List<Announcement> peerHeartbeats, boolean needsLocalPeer) {
+    void onTick(
+            Collection<String> otherSites,
+            List<String> reachableSites,
+            List<Announcement> peerHeartbeats,
+            boolean needsLocalPeer) {
         Set<String> sites = new HashSet<>(reachableSites);
         peerHeartbeats.forEach(heartbeat -> sites.addAll(heartbeat.getReachableSitesList()));
         sitesReachableByAnyWorker = sites;

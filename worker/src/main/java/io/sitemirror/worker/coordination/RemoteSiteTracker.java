@@ -59,10 +59,16 @@ final class RemoteSiteTracker {
         this.site = site;
         this.verifier = verifier;
         this.onChange = onChange;
-        senders.add(new Sender(true));
     }
 
-    /** Sets at least one seed address. The first call must precede the scheduler's next task. */
+    /** Dials the site from now on. Until then, only {@link #adoptDescription} provides an assignment. */
+    void startDialing() {
+        if (senders.isEmpty()) {
+            senders.add(new Sender(true));
+        }
+    }
+
+    /** Sets at least one seed address. The first call must precede {@link #startDialing}. */
     void setSeeds(List<HostPort> newSeeds) {
         seeds = newSeeds;
     }
@@ -96,6 +102,9 @@ final class RemoteSiteTracker {
     }
 
     void onTick(Map<String, Long> localDigests) {
+        if (senders.isEmpty()) {
+            return;
+        }
         ticksSinceConfirmation = Math.min(ticksSinceConfirmation + 1, REGRESSION_DELAY_TICKS);
         senders.forEach(Sender::onTick);
         updateAssignment();

@@ -77,7 +77,10 @@ final class SiteCoordinator {
         memberLookup.onTick();
         failureDetector.onTick();
         remoteSites.values().forEach(tracker -> tracker.onTick(configDigests));
-        connectivity.onTick(remoteSites.keySet(), getReachableSites(), failureDetector.getHeartbeats(), needsLocalPeer());
+        if (member.getAssignment() != null) {
+            connectivity.onTick(
+                    remoteSites.keySet(), getReachableSites(), failureDetector.getHeartbeats(), needsLocalPeer());
+        }
         member.setDisconnected(connectivity.isDisconnected());
         announceState();
         heartbeatAnnouncer.sendToAll();
@@ -88,7 +91,8 @@ final class SiteCoordinator {
         SiteAssignment assignment = member.getAssignment();
         return assignment != null
                 && (assignment.workers().size() > 2 || !assignment.leader().equals(context.self()))
-                && context.config().get().links().values().stream().anyMatch(link -> link.site().equals(context.site()));
+                && context.config().get().links().values().stream()
+                        .anyMatch(link -> link.site().equals(context.site()));
     }
 
     private void onConfigChange(MirrorConfig config) {
@@ -105,6 +109,7 @@ final class SiteCoordinator {
                         .setSeeds(siteConfig.workers());
             }
         });
+        startDialing();
         configDigests = ConfigDigests.computeDigests(config);
         publishAssignments();
         updateDescription();
@@ -115,10 +120,28 @@ final class SiteCoordinator {
         SiteAssignment assignment = member.getAssignment();
         if (assignment != null && !assignment.equals(assignments.get().get(context.site()))) {
             failureDetector.setWorkers(assignment.workers());
+            startDialing();
             publishAssignments();
             updateDescription();
         }
         announceState();
+    }
+
+    /** A link's reserves account only for members and seeds, so any other worker must join before it dials over one. */
+    private void startDialing() {
+        MirrorConfig config = context.config().get();
+        boolean hasReserve = member.getAssignment() != null
+                || config.getSite(context.site())
+                        .workers()
+                        .contains(context.self().address());
+        remoteSites.forEach((site, tracker) -> {
+            if (hasReserve
+                    || config.links().values().stream()
+                            .noneMatch(
+                                    link -> link.getRemoteSites(context.site()).contains(site))) {
+                tracker.startDialing();
+            }
+        });
     }
 
     private void onRemoteChange() {

@@ -8,6 +8,7 @@ import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,7 +153,9 @@ class RemoteSiteDiscoveryTest {
     @ValueSource(ints = {2, 3})
     void onlyWorkersThatReachTheLeaderOfALinksOwnerKeepShards(int workerCount) {
         north.config.set(TestConfigs.createThreeSites(NORTH_LINK));
-        north.getRunningWorkers().stream().skip(workerCount).forEach(worker -> worker.process().kill());
+        north.getRunningWorkers().stream()
+                .skip(workerCount)
+                .forEach(worker -> worker.process().kill());
         deployment.waitUntilConverged();
         WorkerInfo isolated = north.getAssignment().leader();
         north.getRunningWorkers().forEach(peer -> deployment.network.cut(isolated.address(), peer.getAddress()));
@@ -161,12 +164,37 @@ class RemoteSiteDiscoveryTest {
             deployment.advanceMillis(30_000);
             SiteAssignment assignment = north.getAssignment();
             assertThat(ShardPools.getOwners(assignment).values().stream().flatMap(List::stream))
-                    .allMatch(owner -> owner.equals(isolated) == assignment.leader().equals(isolated));
+                    .allMatch(owner ->
+                            owner.equals(isolated) == assignment.leader().equals(isolated));
         }
 
         deployment.network.healAll();
         deployment.advanceMillis(25_000);
         assertThat(north.getAssignment().positionOwners().stream().distinct()).hasSize(workerCount);
+    }
+
+    @Test
+    void workersThatAreNotSeedsUseALinkOnlyAsMembers() {
+        north.config.set(TestConfigs.createThreeSites(NORTH_LINK));
+        deployment.advanceMillis(5_000);
+        IntSupplier dialCount = () ->
+                deployment.network.getDialCount("north", "harbor") + deployment.network.getDialCount("harbor", "north");
+        int previousCount = dialCount.getAsInt();
+
+        for (int index = 3; index < 9; index++) {
+            north.coordinator.setIsolated(north.getAddress(index), true);
+            north.startWorker(index);
+        }
+        deployment.advanceMillis(30_000);
+
+        assertThat(dialCount.getAsInt()).as("dials over the link").isEqualTo(previousCount);
+        assertThat(findProblems("site_unreachable", north))
+                .noneMatch(problem -> problem.subject().equals("harbor"));
+
+        north.getRunningWorkers().forEach(worker -> north.coordinator.setIsolated(worker.getAddress(), false));
+        deployment.waitUntilConverged();
+        assertThat(north.getAssignment().sourceOwners())
+                .containsAll(north.getAssignment().workers());
     }
 
     @Test

@@ -45,6 +45,7 @@ public final class SimulatedNetwork {
     private final Map<Route<String>, Duration> delays = new HashMap<>();
     private final Map<Route<String>, Long> rates = new HashMap<>();
     private final Map<Route<String>, Long> sentBytes = new HashMap<>();
+    private final Map<Route<String>, Integer> dialCounts = new HashMap<>();
     private final Set<Route<?>> cuts = new HashSet<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final ManualScheduler simulation;
@@ -80,6 +81,10 @@ public final class SimulatedNetwork {
     /** Returns the total size of the messages sent in one direction. */
     public long getSentBytes(String fromSite, String toSite) {
         return sentBytes.getOrDefault(new Route<>(fromSite, toSite), 0L);
+    }
+
+    public int getDialCount(String fromSite, String toSite) {
+        return dialCounts.getOrDefault(new Route<>(fromSite, toSite), 0);
     }
 
     /** Cuts both directions between two site names or two worker addresses. */
@@ -178,6 +183,7 @@ public final class SimulatedNetwork {
                 String site, HostPort address, Service service, Executor executor, ConnectionHandler handler) {
             Endpoint client = new Endpoint(this, new NodeId(site, address), service, false, executor);
             client.handler = handler;
+            dialCounts.merge(new Route<>(id.site, site), 1, Integer::sum);
             simulation.schedule(getDelay(id, client.peerId), () -> acceptConnection(client, service));
             return client;
         }

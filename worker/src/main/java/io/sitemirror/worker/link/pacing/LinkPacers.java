@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker's pacers, by link. The transport sends through them, and the budget gives them leases. */
 public final class LinkPacers {
-    /** The site size from which a worker computes its reserve while it is not a member of its site's group. */
-    private static final int ASSUMED_WORKER_COUNT = 8;
+    /** The smallest site size that a worker assumes while it is not a member of its site's group. */
+    private static final int ASSUMED_WORKER_COUNT = 4;
 
     private final Map<String, Pacer> pacersByLink = new HashMap<>();
     private final Map<String, Pacer> pacersByPeerSite = new HashMap<>();
@@ -18,7 +18,8 @@ public final class LinkPacers {
     private final Scheduler scheduler;
     private Map<String, LinkConfig> links = Map.of();
     private int seedCount;
-    private int workerCount = ASSUMED_WORKER_COUNT;
+    private int workerCount;
+    private boolean member;
 
     public LinkPacers(String site, Scheduler scheduler) {
         this.site = site;
@@ -37,12 +38,18 @@ public final class LinkPacers {
     }
 
     /** Members, starting workers and paused ones know different worker counts, but the same number of seed addresses. */
+    private int getReserveDivisor() {
+        int siteSize = Math.max(seedCount, workerCount);
+        // The members take all reserves. The others share the margin, which is half as large.
+        return member ? siteSize : 2 * Math.max(siteSize, ASSUMED_WORKER_COUNT);
+    }
+
     private void updatePacers() {
         pacersByLink.keySet().retainAll(links.keySet());
         pacersByPeerSite.clear();
         links.forEach((name, link) -> {
             Pacer pacer = getPacer(name);
-            pacer.setReserve(BudgetSplit.getWorkerReserve(link, site, Math.max(seedCount, workerCount)));
+            pacer.setReserve(BudgetSplit.getWorkerReserve(link, site, getReserveDivisor()));
             if (link.site().equals(site)) {
                 link.peers().forEach(peer -> pacersByPeerSite.put(peer, pacer));
             } else if (link.peers().contains(site)) {
@@ -54,12 +61,14 @@ public final class LinkPacers {
     /** Sets the number of workers that share this site's reserves. */
     public void setWorkerCount(int newWorkerCount) {
         workerCount = newWorkerCount;
+        member = true;
         updatePacers();
     }
 
     /** Lowers the reserve to that of a starting worker, because the members divide the reserves among themselves. */
     public void onEviction() {
-        setWorkerCount(Math.max(workerCount, ASSUMED_WORKER_COUNT));
+        member = false;
+        updatePacers();
     }
 
     public Pacer getPacer(String linkName) {
