@@ -11,6 +11,6 @@ Partly open. **Found by** an independent test of clients.
 **Open.** `billing-totals-counts-changelog` is store `counts` of `billing-totals` or store `totals-counts` of `billing`. Choosing the longest existing group ID was rejected: when both exist,
 a wrong guess lets a stateful application start with empty stores. The refusal is the safe error, and the gate takes `accept=stateful_streams`.
 
-No further fix was attempted. Topic names and commits cannot decide it; only the assignor's private member data, which an empty group no longer has, might.
+No further fix was attempted. If both groups exist, either owner of the store gives the same topic names, subscriptions and commits, so no rule on those can decide it. The assignor's private member data was not examined; an empty group no longer has any.
 
 **Test.** `StreamsDetectorTest`, whose case of a named store is expected to fail.

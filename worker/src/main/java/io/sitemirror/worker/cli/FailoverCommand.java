@@ -159,6 +159,11 @@ final class FailoverCommand implements Callable<Integer> {
                     "the target lacks the first records of the new topics",
                     group.raisedUnreadTopics(),
                     "If its pattern matches them, let it read them at its source first. Otherwise they cause no skip.");
+            printTopics(
+                    group,
+                    "the brokers keep its former Streams topology, which lacks",
+                    group.topicsOutsideTopology(),
+                    "Start it here once with group.protocol=classic, which discards that topology and keeps the offsets.");
             if (source != null && group.state() == FailoverReport.State.CONFLICT) {
                 output.printLine("Group " + group.group() + ": its conflict is between "
                         + String.join(", ", group.conflictSites())

@@ -191,6 +191,7 @@ final class GroupInspector {
                 .addAllConflictSites(conflictSites)
                 .addAllCommitSources(commitSources)
                 .addAllClampedTopics(clampedTopics)
+                .addAllTopicsOutsideTopology(SubscriptionInspector.listTopicsOutsideTopology(scope, group))
                 .addAllRaisedUnreadTopics(raisedUnreadTopics)
                 .addAllMissingTopics(firstMissingPartitions.keySet())
                 .putAllFirstMissingPartitions(firstMissingPartitions)

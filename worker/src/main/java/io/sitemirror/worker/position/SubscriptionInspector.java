@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.state.GroupState;
@@ -53,6 +54,23 @@ final class SubscriptionInspector {
     /** Returns whether the group runs or last ran at this site, with {@code topic} among its topics. */
     boolean isReadHere(String topic) {
         return !movedAway && (lastSubscription.isEmpty() ? currentTopics : lastSubscription).contains(topic);
+    }
+
+    /** Returns the committed origins of an input that the local topology lacks. Brokers refuse to extend a topology. */
+    static List<String> listTopicsOutsideTopology(MirrorScope scope, GroupState group) {
+        Subscription topology = group.subscriptions.get(Subscription.TOPOLOGY_KEY);
+        if (topology == null) {
+            return List.of();
+        }
+        return group.positions.values().stream()
+                .filter(position -> isCommit(position.findVersion(position.getSource()))
+                        && scope.includesPartition(position.partition))
+                .map(position -> position.partition.topic())
+                .distinct()
+                .filter(topic -> !topology.topics().contains(topic)
+                        && !Collections.disjoint(scope.findNamesakes(topic), topology.topics()))
+                .sorted()
+                .toList();
     }
 
     private static boolean isCommit(@Nullable CheckpointVersion version) {

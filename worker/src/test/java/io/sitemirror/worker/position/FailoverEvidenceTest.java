@@ -3,6 +3,8 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.kafka.group.CoordinatorRecords;
+import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.FailoverRun;
@@ -237,6 +239,22 @@ class FailoverEvidenceTest extends PositionScenario {
 
         KnownBug.expectFailure(
                 "exact-move-refused", "WOULD_SKIP", () -> assertThat(state).isNotEqualTo(State.WOULD_SKIP));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"orders, WOULD_SKIP", "orders east.orders harbor.orders, READY"})
+    void storedStreamsTopologyAtTheTargetMustCoverAllOrigins(String inputTopics, State expected) {
+        north.coordinator
+                .getLog(GroupRecord.TOPIC, READER)
+                .appendRecords(List.of(CoordinatorRecords.createTopology(READER, List.of(inputTopics.split(" ")))));
+        runReader(east, 400);
+        assertThat(runFailover(north, null).state()).isEqualTo(expected);
+
+        north.killWorkers();
+        north.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertThat(runFailover(north, null).state()).isEqualTo(expected);
     }
 
     @Test

@@ -53,7 +53,7 @@ public final class GroupRecordDecoder {
                             value,
                             unused -> new Subscription(true, Set.of(), ""));
                 case STREAMS_TOPOLOGY ->
-                    decodeChange(key.readText(), "topology", value, GroupRecordDecoder::decodeTopology);
+                    decodeChange(key.readText(), Subscription.TOPOLOGY_KEY, value, GroupRecordDecoder::decodeTopology);
                 case SHARE_GROUP ->
                     decodeChange(
                             key.readText(),

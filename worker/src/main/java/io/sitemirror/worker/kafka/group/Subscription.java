@@ -12,6 +12,9 @@ public record Subscription(boolean hasMembers, Set<String> topics, String patter
     /** The key of the part that marks a share group. */
     public static final String SHARE_GROUP_KEY = "share";
 
+    /** The key of a streams group's input topics, which the broker keeps while the group is empty. */
+    public static final String TOPOLOGY_KEY = "topology";
+
     public Subscription(boolean hasMembers, Set<String> topics, String pattern) {
         this(hasMembers, topics, pattern, false);
     }

@@ -102,6 +102,7 @@ public record FailoverAssessment(
                 mergeTopics(remotes, GroupSummary::getUnverifiedTopicsList),
                 unfinishedTopics,
                 List.copyOf(local.getRaisedUnreadTopicsList()),
+                List.copyOf(local.getTopicsOutsideTopologyList()),
                 List.copyOf(local.getConflictSitesList()));
     }
 
@@ -312,6 +313,7 @@ public record FailoverAssessment(
 
     private static boolean missesTopics(GroupSummary local, List<GroupSummary> remotes) {
         return local.getUnfinishedDeletedTopicsCount() > 0
+                || local.getTopicsOutsideTopologyCount() > 0
                 || remotes.stream().anyMatch(remote -> remote.getMissedTopicsCount() > 0);
     }
 

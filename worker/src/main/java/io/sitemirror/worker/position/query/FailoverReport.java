@@ -91,6 +91,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
      * @param unverifiedTopics topics that have another name here, where brokers do not know the group's pattern
      * @param unfinishedDeletedTopics deleted topics whose unread records a source holds and the target does not
      * @param raisedUnreadTopics topics that the group has not discovered yet, and whose first records the target lacks
+     * @param topicsOutsideTopology topics that a streams group reads, and that its stored topology at the target lacks
      */
     public record Group(
             String group,
@@ -109,6 +110,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
             List<String> unverifiedTopics,
             List<String> unfinishedDeletedTopics,
             List<String> raisedUnreadTopics,
+            List<String> topicsOutsideTopology,
             List<String> conflictSites) {}
 
     /** Returns whether there are groups, and all can start at the target with no skip and no repeat. */

@@ -17,6 +17,8 @@ import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.coordinator.group.generated.StreamsGroupTopologyKey;
+import org.apache.kafka.coordinator.group.generated.StreamsGroupTopologyValue;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes {@code __consumer_offsets} records with the broker's own classes. */
@@ -62,6 +64,16 @@ public final class CoordinatorRecords {
                                     .array()));
         }
         return createRecord(new GroupMetadataKey().setGroup(group), value, version, 0);
+    }
+
+    /** Returns the topology of a streams group that reads {@code topics}. */
+    public static LogRecord createTopology(String group, List<String> topics) {
+        return createRecord(
+                new StreamsGroupTopologyKey().setGroupId(group),
+                new StreamsGroupTopologyValue()
+                        .setSubtopologies(List.of(new StreamsGroupTopologyValue.Subtopology().setSourceTopics(topics))),
+                0,
+                0);
     }
 
     /** Returns a KIP-848 member that subscribes to {@code pattern}, or a tombstone if that is null. */
