@@ -1,6 +1,6 @@
 # An adoption skipped the first records of a recreated origin
 
-Fixed for records that are newer than the adopted ones. **Found by** reading the documents.
+Fixed unless the remote topic is empty. **Found by** reading the documents.
 
 **Symptom.** An origin is recreated after MirrorMaker 2's last progress. Copying resumed at the old topic's offset, and skipped the new topic's records below it.
 
@@ -21,5 +21,10 @@ had deleted one record with a later timestamp.
 
 **Cost.** One more link round trip and up to 100 records per adopted partition, at each takeover until its first record is copied.
 
-**What remains.** A recreated topic whose records are no newer than the adopted ones, or a remote topic that retention has emptied. An empty one has no evidence at all.
-`copiesARecreatedOriginWithOlderTimestampsFromItsStart` is expected to fail.
+**Older or equal timestamps.** If that record is not newer, `AdoptedRecordSearch` looks for it among all adopted ones, backwards, so a kill of MirrorMaker 2 does not matter.
+If none has its key, value and timestamp, the origin was recreated. Timestamps do not count under `LogAppendTime`, and in a compacted remote topic a tombstone or a superseded key proves nothing.
+The two tests with such timestamps failed before. Cost: one local read of the whole partition if the record is absent. A topic is copied again by mistake, with `origin_recreated`, if a transform
+changed its records, or if retention deleted that record but not those that a killed MirrorMaker 2 wrote after it.
+
+**What remains.** A remote topic that retention has emptied has no evidence at all, and copying from the start would repeat the records of every origin that retains longer.
+`copiesARecreatedOriginFromItsStartIfRetentionHasEmptiedTheRemoteTopic` is expected to fail.

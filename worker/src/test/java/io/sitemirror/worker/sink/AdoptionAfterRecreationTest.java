@@ -10,6 +10,7 @@ import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -84,12 +85,80 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
 
         runSink();
 
+        assertThat(target.getCopiedHeaders(0)).hasSize(208);
+    }
+
+    @Test
+    void copiesARecreatedOriginWithTheSameTimestampsFromItsStart() {
+        origin.appendRecords(
+                Collections.nCopies(208, new LogRecord(0, 100, null, ByteBuffer.allocate(1), new Header[0])));
+
+        runSink();
+
+        assertThat(target.getCopiedHeaders(0)).hasSize(208);
+    }
+
+    /** MirrorMaker 2 was killed 1,000 records after its last progress. */
+    @Test
+    void findsTheLastRecordFarBeforeTheAdoptedEnd() {
+        origin.appendRecords(createRecords(200, 100));
+        origin.appendRecords(createRecords(1_000, 150));
+        copy.appendRecords(createRecords(1_000, 150));
+        setPrefix(1_200, 150);
+
+        runSink();
+
+        assertThat(target.getCopiedHeaders(0)).hasSize(1_000);
+        assertThat(target.problems.getProblems()).isEmpty();
+    }
+
+    @Test
+    void continuesARemoteTopicWithAppendTimes() {
+        origin.appendRecords(createRecords(202, 90));
+        setPrefix(200, 100 + 3_600_000);
+
+        runSink();
+
+        assertThat(target.getCopiedHeaders(0)).hasSize(2);
+    }
+
+    @Test
+    void continuesIfCompactionHasRemovedTheLastTombstoneFromTheRemoteTopic() {
+        List<LogRecord> tombstone = List.of(new LogRecord(0, 50, ByteBuffer.allocate(1), null, new Header[0]));
+        origin.appendRecords(createRecords(199, 100));
+        origin.appendRecords(tombstone);
+        origin.appendRecords(createRecords(2, 100));
+        copy.appendRecords(tombstone);
+        copy.compact(record -> record.key() != null);
+        setPrefix(201, 100);
+
+        runSink();
+
+        assertThat(target.getCopiedHeaders(0)).hasSize(2);
+    }
+
+    @Test
+    void copiesARecreatedOriginFromItsStartIfRetentionHasEmptiedTheRemoteTopic() {
+        origin.appendRecords(createRecords(208, 99));
+        copy.deleteRecordsBefore(200);
+        setPrefix(200, -1);
+
+        runSink();
+
         expectFailure(
                 "adoption-after-recreation",
                 "copied records",
                 () -> assertThat(target.getCopiedHeaders(0))
                         .as("copied records")
                         .hasSize(208));
+    }
+
+    private void setPrefix(long copyEndOffset, long maxTimestamp) {
+        RemoteTopic topic = target.catalog.get().remoteTopics().get(SinkFixture.COPY);
+        AdoptedPrefix prefix =
+                new AdoptedPrefix(copyEndOffset, topic.adoptedPrefixes().get(0).originEnd(), maxTimestamp);
+        target.catalog.set(new TopicCatalog(
+                true, Map.of(), Map.of(topic.name(), topic.withAdoptedPrefixes(Map.of(0, prefix))), Map.of()));
     }
 
     private static List<LogRecord> createRecords(int count, long timestamp) {

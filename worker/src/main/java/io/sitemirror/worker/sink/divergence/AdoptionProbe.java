@@ -1,15 +1,17 @@
 package io.sitemirror.worker.sink.divergence;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds whether the origin's last record below an adopted prefix's end is newer than all of the prefix. The progress
+ * Finds whether the origin's last record below an adopted prefix's end is missing from the prefix. The progress
  * then belongs to a deleted topic, and the result is the origin's start. See journal/bug-adoption-after-recreation.md.
  */
 public final class AdoptionProbe implements Cancellable {
@@ -19,24 +21,24 @@ public final class AdoptionProbe implements Cancellable {
     private final SearchScope scope;
     private final AdoptedPrefix prefix;
     private final Consumer<Optional<OriginPosition>> onResult;
-    private Window window;
+    private Cancellable operation;
 
     public AdoptionProbe(SearchScope scope, AdoptedPrefix prefix, Consumer<Optional<OriginPosition>> onResult) {
         this.scope = scope;
         this.prefix = prefix;
         this.onResult = onResult;
-        window = new Window(prefix.originEnd().offset());
+        operation = new Window(prefix.originEnd().offset());
     }
 
     @Override
     public void cancel() {
-        window.cancel();
+        operation.cancel();
     }
 
     /** Reads the last offsets below {@code endOffset}. */
     private final class Window extends OriginProbe {
         private final long endOffset;
-        private long lastTimestamp = -1;
+        private @Nullable OriginRecord lastRecord;
 
         Window(long endOffset) {
             super(
@@ -53,7 +55,7 @@ public final class AdoptionProbe implements Cancellable {
         public void onBlock(RecordBlock block) {
             PackedRecords records = block.records();
             for (int index = 0; index < records.size() && records.getOffset(index) < endOffset; index++) {
-                lastTimestamp = records.getTimestamp(index);
+                lastRecord = records.get(index);
             }
             if (block.nextPosition().offset() >= endOffset) {
                 onLogEnd();
@@ -71,13 +73,23 @@ public final class AdoptionProbe implements Cancellable {
         @Override
         public void onDivergence(long previousOffset, OriginPosition divergence) {
             cancel();
-            window = new Window(Math.min(endOffset, divergence.offset()));
+            operation = new Window(Math.min(endOffset, divergence.offset()));
         }
 
         @Override
         void onLogEnd() {
-            finishProbe(
-                    lastTimestamp > prefix.maxTimestamp() ? Optional.of(prefix.getOriginStart()) : Optional.empty());
+            if (lastRecord == null) {
+                finishProbe(Optional.empty());
+            } else if (lastRecord.timestamp() > prefix.maxTimestamp()) {
+                finishProbe(Optional.of(prefix.getOriginStart()));
+            } else {
+                cancel();
+                operation = new AdoptedRecordSearch(
+                        scope,
+                        prefix,
+                        lastRecord,
+                        absent -> onResult.accept(absent ? Optional.of(prefix.getOriginStart()) : Optional.empty()));
+            }
         }
     }
 }
