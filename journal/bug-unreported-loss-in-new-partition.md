@@ -11,3 +11,6 @@
 **Test.** `NewPartitionTest`, `CopyHistoryTrackerTest`, `TopicReconciliationIT.marksTheFirstTopicOfASiteWithAnEmptyListAsNew`
 
 **Cost and limits.** An old topic that becomes mirrored through an ACL or the origin's file alone is reported too. Two independent tests got that false report after a restart with another filter, so the catalog now has the filter's hash, and no topic is new for an hour after such a restart. A topic in a site's first list is not: it was never being mirrored. The origin could export which topics it saw being created.
+
+**That hour hid real losses.** The catalog now also stores the filters of the last hour, so a restart is judged like a reload. `CopyHistoryTrackerTest.tellsANewTopicFromANewlyIncludedOneAfterARestartWithAnotherFilter`
+failed before. The hour remains only if those filters exceed 256 KiB, or the stored entry has only a hash.

@@ -20,7 +20,9 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.RequiredBatchSize;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Site;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.Uuid;
@@ -75,7 +77,12 @@ final class CatalogCodec {
         } else if (entry instanceof CatalogEntry.ListedSite listed) {
             message.setListedSite(listed.alias());
         } else if (entry instanceof CatalogEntry.TopicFilter filter) {
-            message.getTopicFilterBuilder().setHash(filter.hash()).setChangedMs(filter.changedMs());
+            message.getTopicFilterBuilder()
+                    .setHash(filter.hash())
+                    .setChangedMs(filter.changedMs())
+                    .addAllSelections(filter.selections().stream()
+                            .map(TopicSelection::toProto)
+                            .toList());
         } else if (entry instanceof KeptLimits kept) {
             message.getKeptLimitsBuilder()
                     .setName(kept.name())
@@ -147,10 +154,7 @@ final class CatalogCodec {
                         Map.copyOf(message.getKeptLimits().getLimitsMap()));
             case RETENTION_MARGIN -> new CatalogEntry.RetentionMargin(message.getRetentionMargin());
             case LISTED_SITE -> new CatalogEntry.ListedSite(message.getListedSite());
-            case TOPIC_FILTER ->
-                new CatalogEntry.TopicFilter(
-                        message.getTopicFilter().getHash(),
-                        message.getTopicFilter().getChangedMs());
+            case TOPIC_FILTER -> decodeFilter(message.getTopicFilter());
             case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
         };
     }
@@ -184,5 +188,13 @@ final class CatalogCodec {
                             prefix.hasMaxTimestamp() ? prefix.getMaxTimestamp() : -1));
         }
         return new Adoption(message.getName(), TopicIds.fromProto(message.getTopicId()), Map.copyOf(prefixes));
+    }
+
+    private static CatalogEntry decodeFilter(CatalogRecord.TopicFilter message) throws IOException {
+        List<TopicSelection> selections = new ArrayList<>();
+        for (CatalogRecord.TopicSelection selection : message.getSelectionsList()) {
+            selections.add(TopicSelection.fromProto(selection));
+        }
+        return new CatalogEntry.TopicFilter(message.getHash(), message.getChangedMs(), List.copyOf(selections));
     }
 }

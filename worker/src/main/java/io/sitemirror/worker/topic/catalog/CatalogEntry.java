@@ -6,6 +6,7 @@ import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCodec;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.Uuid;
@@ -172,8 +173,12 @@ public sealed interface CatalogEntry {
         }
     }
 
-    /** A hash of the settings that select topics, and the wall-clock time at which a leader first used them. */
-    record TopicFilter(int hash, long changedMs) implements CatalogEntry {
+    /**
+     * A hash of the settings that select topics, and the wall-clock time at which a leader first used them.
+     *
+     * @param selections all recent settings, or none if they are unknown
+     */
+    record TopicFilter(int hash, long changedMs, List<TopicSelection> selections) implements CatalogEntry {
         static final String KEY = VERSION_3_KEY_PREFIX + "filter";
 
         @Override

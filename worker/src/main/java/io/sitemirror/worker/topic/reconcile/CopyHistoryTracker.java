@@ -9,6 +9,7 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.catalog.CatalogEntry;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.catalog.CatalogState;
+import io.sitemirror.worker.topic.catalog.TopicSelection;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -25,9 +26,12 @@ final class CopyHistoryTracker {
     /** The time within which all sites are expected to load a changed filter. */
     private static final Duration CONFIG_RETENTION = Duration.ofHours(1);
 
+    private static final int MAX_STORED_SELECTION_BYTES = 256 << 10;
+
     private final IdentityHashMap<MirrorConfig, Long> lastUseNanos = new IdentityHashMap<>();
     private final BiPredicate<MirrorConfig, OriginTopic> topicFilter;
     private @Nullable TopicsConfig topics;
+    private List<MirrorConfig> storedConfigs = List.of();
     private CatalogEntry.@Nullable TopicFilter lastFilter;
     private long unseenChangeMs;
     private boolean recentlyChangedUnseen;
@@ -43,21 +47,46 @@ final class CopyHistoryTracker {
         topics = config.topics();
     }
 
-    /** Returns the entry for {@code config}. After a change that this leader did not see, no topic is new for a while. */
+    /** Returns the entry for {@code config}. After a change that this leader neither saw nor finds stored, no topic is new for a while. */
     CatalogEntry recordFilter(CatalogState state, MirrorConfig config, long nowMs) {
         int hash = Arrays.asList(config.topics().include(), config.topics().exclude(), config.flows())
                 .toString()
                 .hashCode();
         CatalogEntry.TopicFilter stored = state.findTopicFilter();
-        CatalogEntry.TopicFilter filter = stored != null && stored.hash() == hash
-                ? stored
-                : new CatalogEntry.TopicFilter(hash, stored == null ? 0 : nowMs);
+        long changedMs = stored == null ? 0 : stored.hash() == hash ? stored.changedMs() : nowMs;
+        boolean historyKnown =
+                stored == null || !stored.selections().isEmpty() || nowMs - changedMs >= CONFIG_RETENTION.toMillis();
+        CatalogEntry.TopicFilter filter = new CatalogEntry.TopicFilter(
+                hash,
+                changedMs,
+                historyKnown
+                        ? addSelection(
+                                stored == null ? List.of() : stored.selections(),
+                                TopicSelection.fromConfig(config),
+                                nowMs)
+                        : List.of());
+        storedConfigs = filter.selections().stream()
+                .map(selection -> selection.applyToConfig(config))
+                .toList();
         if (stored != null && !stored.equals(lastFilter)) {
             unseenChangeMs = filter.changedMs();
         }
         lastFilter = filter;
-        recentlyChangedUnseen = nowMs - unseenChangeMs < CONFIG_RETENTION.toMillis();
+        recentlyChangedUnseen = storedConfigs.isEmpty() && nowMs - unseenChangeMs < CONFIG_RETENTION.toMillis();
         return filter;
+    }
+
+    private static List<TopicSelection> addSelection(List<TopicSelection> stored, TopicSelection current, long nowMs) {
+        List<TopicSelection> selections = Stream.concat(
+                        stored.stream()
+                                .filter(selection -> !selection.equals(current))
+                                .map(selection -> selection.limitEndTime(nowMs))
+                                .filter(selection -> nowMs - selection.endMs() < CONFIG_RETENTION.toMillis()),
+                        Stream.of(current))
+                .toList();
+        return selections.stream().mapToLong(TopicSelection::getEncodedSize).sum() <= MAX_STORED_SELECTION_BYTES
+                ? selections
+                : List.of();
     }
 
     List<CatalogEntry> addHistories(CatalogState state, List<CatalogEntry> entries, long nowMs) {
@@ -105,7 +134,8 @@ final class CopyHistoryTracker {
             return new CopyHistory(
                     copiedSites.contains(origin.site())
                             && !recentlyChangedUnseen
-                            && lastUseNanos.keySet().stream().allMatch(config -> topicFilter.test(config, origin)),
+                            && Stream.concat(lastUseNanos.keySet().stream(), storedConfigs.stream())
+                                    .allMatch(config -> topicFilter.test(config, origin)),
                     0);
         }
         RemoteTopic previous = stored.topic();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.testing.DecoderFuzzer;
+import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.TestTopics;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyHistory;
@@ -36,7 +37,15 @@ class CatalogCodecTest {
                 new CatalogEntry.CompactionSuspension("north.orders", 7),
                 new CatalogEntry.RetentionMargin("north.orders"),
                 new CatalogEntry.ListedSite("north"),
-                new CatalogEntry.TopicFilter(-3, 9),
+                new CatalogEntry.TopicFilter(-3, 9, List.of()),
+                new CatalogEntry.TopicFilter(
+                        -3,
+                        9,
+                        List.of(
+                                TopicSelection.fromConfig(TestConfigs.createThreeSites(
+                                                "flows: [{from: north, to: east, exclude: audit}]"))
+                                        .limitEndTime(5),
+                                TopicSelection.fromConfig(TestConfigs.createThreeSites("topics: {exclude: audit}")))),
                 new CatalogEntry.KeptLimits("north.orders", new Uuid(1, 2), Map.of("retention.ms", Long.MAX_VALUE)),
                 new CatalogEntry.Adoption(
                         "north.orders",

@@ -50,8 +50,8 @@ class CopyHistoryTrackerTest {
     }
 
     @Test
-    void marksNoTopicAsNewForAnHourAfterARestartWithAnotherFilter() {
-        String filter = "topics: {exclude: [audit]}";
+    void tellsANewTopicFromANewlyIncludedOneAfterARestartWithAnotherFilter() {
+        String filter = "topics: {exclude: [audit.*]}";
         restartLeader(filter, 0);
         storeCopy("orders", 1, 1, 1);
         restartLeader(filter, 1);
@@ -60,7 +60,21 @@ class CopyHistoryTrackerTest {
         restartLeader("", 2);
         assertThat(storeCopy("audit", 3, 3, 1).newTopic()).isFalse();
         restartLeader("", 30);
-        assertThat(storeCopy("payments", 4, 4, 1).newTopic()).isFalse();
+        assertThat(storeCopy("payments", 4, 4, 1).newTopic()).isTrue();
+        assertThat(storeCopy("audit-2", 6, 6, 1).newTopic()).isFalse();
+        restartLeader("", 63);
+        assertThat(storeCopy("audit-3", 5, 5, 1).newTopic()).isTrue();
+    }
+
+    @Test
+    void marksNoTopicAsNewForAnHourIfOnlyTheFormerFiltersHashIsStored() {
+        CatalogEntry entry = new CatalogEntry.TopicFilter(1, 0, List.of());
+        entries.put(entry.getKey(), entry);
+        storeCopy("orders", 1, 1, 1);
+
+        restartLeader("", 2);
+        restartLeader("", 30);
+        assertThat(storeCopy("audit", 3, 3, 1).newTopic()).isFalse();
         restartLeader("", 63);
         assertThat(storeCopy("invoices", 5, 5, 1).newTopic()).isTrue();
     }
@@ -80,7 +94,7 @@ class CopyHistoryTrackerTest {
     }
 
     private void restartLeader(String yaml, int minute) {
-        tracker = new CopyHistoryTracker((config, topic) -> true);
+        tracker = new CopyHistoryTracker((config, topic) -> config.topics().isIncluded(topic.name()));
         CatalogEntry entry = tracker.recordFilter(
                 new CatalogState(entries), TestConfigs.createThreeSites(yaml), 1_000_000_000L + minute * 60_000L);
         entries.put(entry.getKey(), entry);
