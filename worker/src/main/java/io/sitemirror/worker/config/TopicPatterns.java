@@ -1,5 +1,6 @@
 package io.sitemirror.worker.config;
 
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -36,6 +37,13 @@ final class TopicPatterns {
             throw new IllegalArgumentException(
                     "pattern '%s' requires the character U+%04X, which no topic name contains; write a list as [a, b], or as one '- a' per line with equal indentation"
                             .formatted(expression, illegal.group().codePointAt(0)));
+        }
+        OptionalInt nonAscii =
+                expression.codePoints().filter(character -> character > 127).findFirst();
+        if (nonAscii.isPresent()) {
+            throw new IllegalArgumentException(
+                    "pattern '%s' has the character U+%04X, which no topic name contains; write a range as [a-z]"
+                            .formatted(expression, nonAscii.getAsInt()));
         }
         if (QUOTED_LIST.matcher(expression).matches()) {
             throw new IllegalArgumentException(

@@ -1,8 +1,10 @@
 package io.sitemirror.worker.config;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -11,6 +13,7 @@ import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,5 +53,26 @@ class ConfigFileWatcherTest {
                 Files.writeString(file, TRUNCATED_YAML),
                 FileTime.from(Instant.now().minusSeconds(10)));
         assertThat(new ConfigFileWatcher(file, () -> 0).isComplete()).isTrue();
+    }
+
+    @Test
+    void fileOfAPausedWriterIsNotComplete() throws IOException {
+        Path file = directory.resolve("sitemirror.yaml");
+        AtomicLong nowNanos = new AtomicLong();
+        try (Writer writer = Files.newBufferedWriter(file)) {
+            writer.write(TRUNCATED_YAML);
+            writer.flush();
+            ConfigFileWatcher watcher = new ConfigFileWatcher(file, nowNanos::get);
+
+            nowNanos.set(TimeUnit.SECONDS.toNanos(11));
+            watcher.pollChange();
+
+            expectFailure(
+                    "start-on-truncated-config",
+                    "file is complete",
+                    () -> assertThat(watcher.isComplete())
+                            .as("file is complete")
+                            .isFalse());
+        }
     }
 }
