@@ -9,3 +9,6 @@
 **Test.** `TopicReconciliationIT.createsACopyWithoutHeadroomIfAPolicyLimitsTheBatchSize`, which fails without the fallback.
 
 **Cost.** None.
+
+**What remains.** The origin header adds up to 49 bytes, and a record cannot be split. Without the header, a takeover could not tell that it was copied.
+`OpenSinkBugsTest.copiesARecordThatFitsItsOriginUnderTheSameCap` is expected to fail.

@@ -15,3 +15,5 @@ a partition has one append in flight, and a request one batch per partition. A b
 (`RecordQueueTest.mergesBatchesOnlyIfTheirBoundariesFormABacklog`).
 
 **Cost and limits.** Records in such a backlog change their codec. The alternative ends in loss by retention. Several appends in flight would keep both, and were not attempted.
+
+`RecordQueueTest.backlogKeepsTheCodecOfItsFirstRecord` is expected to fail.

@@ -5,3 +5,6 @@ Records with old timestamps or none then wait, with `partition_blocked`. They ar
 
 A claim cannot replace the fence for them: the broker expires the producer state that a claim relies on. Retiring the transactional ID as if it had expired would need all owners to agree on its
 successor, and was not attempted. `OpenSinkBugsTest.copiesOldTimestampsWhileKafkaDoesNotCompleteAFence` is expected to fail.
+
+**Failed attempt.** Writing old timestamps under a claim while the primary ID is stalled made that test pass. But in 8 of 1,000 seeds of `SinkSimulationTest`, the first being 149, the simulation failed; there, a copy was no longer a prefix of its origin.
+That trades a reported delay for a wrong copy, so it was undone.

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
@@ -8,17 +9,20 @@ import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.TestRecords;
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.sink.status.FlowCounters;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,5 +130,24 @@ class RecordQueueTest {
         }
 
         assertThat(queue.selectRecords(1_000_000, compacted).getRecordCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void backlogKeepsTheCodecOfItsFirstRecord() {
+        for (int offset = 0; offset < 1_000; offset++) {
+            queue.onBlock(new RecordBlock(
+                    TestRecords.packRecords(List.of(new OriginRecord(offset, 0, 0, null, null, new Header[0]))),
+                    offset % 2 == 0 ? "none" : "gzip",
+                    new OriginPosition(TOPIC_ID, 0, offset + 1),
+                    1_000,
+                    0));
+        }
+
+        ByteBuffer batch = queue.selectRecords(1_000_000, false)
+                .createBatch(new ProducerIdentity("", 1, (short) 0), 0)
+                .encodeBytes();
+
+        String codec = MemoryRecords.readableRecords(batch).firstBatch().compressionType().name;
+        expectFailure("codec-not-preserved", "gzip", () -> assertThat(codec).isEqualTo("none"));
     }
 }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.produce;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,19 +12,24 @@ import io.sitemirror.worker.testing.TestTopics;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import kafka.server.BrokerServer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.FencedLeaderEpochException;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
 class LogContinuityIT {
@@ -90,6 +96,38 @@ class LogContinuityIT {
             assertThat(result.get(20, TimeUnit.SECONDS)).asString().contains("injected fault");
             assertThat(appender.appendRecord(1, KnownLogEnd.ANY)).isEqualTo(1L);
         }
+    }
+
+    @Test
+    void acknowledgedRecordIsOnDiskUnderTheDefaultFlushSettings() throws Exception {
+        EmbeddedKafka kafka = EmbeddedKafka.getShared();
+        try (Admin admin = kafka.createAdmin()) {
+            admin.createTopics(List.of(
+                            new NewTopic("flushed", 1, (short) 1).configs(Map.of("flush.messages", "1")),
+                            new NewTopic("unflushed", 1, (short) 1)))
+                    .all()
+                    .get();
+        }
+
+        assertThat(produceAndGetFlushedOffset(kafka, "flushed")).isEqualTo(1);
+        long flushedOffset = produceAndGetFlushedOffset(kafka, "unflushed");
+
+        expectFailure(
+                "power-loss-at-origin",
+                "flushed offset",
+                () -> assertThat(flushedOffset).as("flushed offset").isEqualTo(1));
+    }
+
+    private static long produceAndGetFlushedOffset(EmbeddedKafka kafka, String topic) throws Exception {
+        try (KafkaProducer<String, String> producer =
+                new KafkaProducer<>(kafka.getClientProperties(), new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>(topic, "value")).get();
+        }
+        return kafka.getCluster().brokers().values().stream()
+                .flatMap(broker -> broker.logManager().getLog(new TopicPartition(topic, 0), false).stream())
+                .mapToLong(log -> log.recoveryPoint())
+                .max()
+                .orElseThrow();
     }
 
     /** Leaves what a power loss leaves of a log that was never flushed. */
