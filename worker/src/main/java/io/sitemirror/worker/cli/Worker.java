@@ -109,7 +109,9 @@ final class Worker {
                 transport,
                 membership,
                 catalogStore,
-                new MirrorMakerAdopter(admin, clients),
+                new MirrorMakerAdopter(
+                        admin, clients, origin -> config.get().migration().getConnector(origin, site)),
+                new PositionsClient(transport, site, List.of(addresses.advertised()))::findUnmatchedTopics,
                 problems));
         OffsetSyncs offsetSyncs = register(OffsetSyncs.start(config, clients, internalTopics, catalog, problems));
         offsetSyncs.followAssignments(site, membership);

@@ -1,5 +1,9 @@
 package io.sitemirror.worker.config;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /** Settings for sites that ran MirrorMaker 2. */
 public record MigrationConfig(
         // Off by default, because it trusts another program's stored progress; see journal/mm2-migration.md.
@@ -11,19 +15,37 @@ public record MigrationConfig(
         @Setting(
                 description = "Writes `ORIGIN.checkpoints.internal` and `ORIGIN.heartbeats` for `RemoteClusterUtils`.",
                 defaultValue = "false")
-        boolean compatibilityTopics) {
+        boolean compatibilityTopics,
+
+        @Setting(
+                description = "The flows to adopt that did not run in dedicated mode under the default names.",
+                defaultValue = "[]")
+        List<MirrorMakerConnector> connectors) {
+    public MigrationConfig {
+        Set<List<String>> flows = new HashSet<>();
+        for (MirrorMakerConnector connector : connectors) {
+            if (!flows.add(List.of(connector.from(), connector.to()))) {
+                throw new IllegalArgumentException("'connectors' has two entries from " + connector.from() + " to "
+                        + connector.to() + "; adopt their topics one after the other");
+            }
+        }
+    }
     /** Returns whether either setting is on, which shows that a topic named {@code heartbeats} is MirrorMaker 2's. */
     public boolean isEnabled() {
         return adoptTopics || compatibilityTopics;
     }
 
-    /** Returns the topic in which MirrorMaker 2 stores its progress at a target by default. */
-    public static String getMirrorMakerOffsetTopic(String originSite) {
-        return "mm2-offsets." + originSite + ".internal";
-    }
-
-    /** Returns the default group of MirrorMaker 2's processes at a target. */
-    public static String getMirrorMakerGroup(String originSite) {
-        return originSite + "-mm2";
+    /** Returns the listed connector of a flow, or the one that dedicated mode creates. */
+    public MirrorMakerConnector getConnector(String origin, String target) {
+        return connectors.stream()
+                .filter(connector ->
+                        connector.from().equals(origin) && connector.to().equals(target))
+                .findFirst()
+                .orElseGet(() -> new MirrorMakerConnector(
+                        origin,
+                        target,
+                        "MirrorSourceConnector",
+                        origin + "-mm2",
+                        "mm2-offsets." + origin + ".internal"));
     }
 }

@@ -2,7 +2,7 @@ package io.sitemirror.worker.migration;
 
 import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 
-import io.sitemirror.worker.config.MigrationConfig;
+import io.sitemirror.worker.config.MirrorMakerConnector;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.migration.TargetCluster.LogOffsets;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -30,7 +31,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnstableOffsetCommitException;
 
-/** Reads the state that MirrorMaker 2 keeps at its target in dedicated mode, under the default names. */
+/** Reads the state that MirrorMaker 2 keeps at its target. */
 final class BrokerTargetCluster implements TargetCluster {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
@@ -38,16 +39,19 @@ final class BrokerTargetCluster implements TargetCluster {
     /** How far an origin's timestamp can be ahead of the time at which a target appended the record. */
     private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
 
-    private record CachedProgress(Map<TopicPartition, LogOffsets> offsets, StoredProgress progress) {}
+    private record CachedProgress(
+            MirrorMakerConnector connector, Map<TopicPartition, LogOffsets> offsets, StoredProgress progress) {}
 
     /** A deferred topic is inspected in every cycle, which must not read an unchanged offset topic again. */
     private final Map<String, CachedProgress> progressBySite = new HashMap<>();
 
+    private final Function<String, MirrorMakerConnector> connectorsByOrigin;
     private final Admin admin;
     private final TopicAdmin topics;
     private final TopicConsumers consumers;
 
-    BrokerTargetCluster(Admin admin, KafkaClients clients) {
+    BrokerTargetCluster(Admin admin, KafkaClients clients, Function<String, MirrorMakerConnector> connectorsByOrigin) {
+        this.connectorsByOrigin = connectorsByOrigin;
         this.admin = admin;
         topics = new TopicAdmin(admin, clients);
         consumers = new TopicConsumers(clients);
@@ -58,7 +62,7 @@ final class BrokerTargetCluster implements TargetCluster {
         DescribeClassicGroupsOptions options = new DescribeClassicGroupsOptions().timeoutMs((int) TIMEOUT.toMillis());
         try {
             return getResult(admin.describeClassicGroups(
-                                    List.of(MigrationConfig.getMirrorMakerGroup(originSite)), options)
+                                    List.of(connectorsByOrigin.apply(originSite).group()), options)
                             .all())
                     .values()
                     .stream()
@@ -70,11 +74,13 @@ final class BrokerTargetCluster implements TargetCluster {
 
     @Override
     public StoredProgress readProgress(String originSite) {
-        Map<TopicPartition, LogOffsets> offsets =
-                listOffsets(listPartitions(MigrationConfig.getMirrorMakerOffsetTopic(originSite)));
+        MirrorMakerConnector connector = connectorsByOrigin.apply(originSite);
+        Map<TopicPartition, LogOffsets> offsets = listOffsets(listPartitions(connector.offsetTopic()));
         CachedProgress cached = progressBySite.get(originSite);
-        if (cached == null || !cached.offsets().equals(offsets)) {
-            cached = new CachedProgress(offsets, readOffsetTopic(originSite, offsets));
+        if (cached == null
+                || !cached.connector().equals(connector)
+                || !cached.offsets().equals(offsets)) {
+            cached = new CachedProgress(connector, offsets, readOffsetTopic(connector, offsets));
             progressBySite.put(originSite, cached);
         }
         return cached.progress();
@@ -143,12 +149,12 @@ final class BrokerTargetCluster implements TargetCluster {
         return partition -> Objects.requireNonNull(offsets.get(partition)).offset();
     }
 
-    private StoredProgress readOffsetTopic(String originSite, Map<TopicPartition, LogOffsets> offsets) {
+    private StoredProgress readOffsetTopic(MirrorMakerConnector connector, Map<TopicPartition, LogOffsets> offsets) {
         if (offsets.values().stream().anyMatch(LogOffsets::hasOpenTransaction)) {
             // It hides the later commits of other tasks.
             throw new UnstableOffsetCommitException("MirrorMaker 2's offset topic has an open transaction");
         }
-        StoredProgress progress = new StoredProgress(originSite);
+        StoredProgress progress = new StoredProgress(connector.from(), connector.name());
         KafkaConsumer<byte[], byte[]> consumer =
                 consumers.createConsumer(List.copyOf(offsets.keySet()), IsolationLevel.READ_COMMITTED);
         try {

@@ -90,7 +90,7 @@ public final class ConfigConverter {
         notes.add(
                 properties.isDedicatedMode()
                         ? "'adopt-topics' continues the existing remote topics once MirrorMaker 2 has stopped."
-                        : "Remote topics that a Connect cluster wrote cannot be adopted: save the records that their origins no longer have, and then delete them to have them copied again. Add the certificates and credentials that the Connect workers or Kubernetes Secrets provided.");
+                        : "To continue the existing remote topics, list each flow's connector name, Connect group and offset topic in 'migration.connectors', and set 'adopt-topics'. Add the certificates and credentials that the Connect workers or Kubernetes Secrets provided.");
         notes.add("Set 'compatibility-topics' if applications call RemoteClusterUtils.");
         List<String> ignoredKeys = listIgnoredKeys();
         DumperOptions options = new DumperOptions();
@@ -173,8 +173,9 @@ public final class ConfigConverter {
         }
         for (String key : keys) {
             if (STATE_NAME_KEY.matcher(key).matches()) {
-                notes.add("'" + key
-                        + "' renames MirrorMaker 2's state, but adoption finds it only under the default names.");
+                notes.add(
+                        "'" + key
+                                + "' renames MirrorMaker 2's state; list the names that adoption needs in 'migration.connectors'.");
             } else if (TRANSFORM_KEY.matcher(key).matches()
                     && !properties.getValue("", key, "").isEmpty()) {
                 throw properties.createError(

@@ -1,15 +1,21 @@
 package io.sitemirror.worker.migration;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.MirrorMakerConnector;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.migration.TargetCluster.LogOffsets;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.reconcile.CopyAdopter;
+import io.sitemirror.worker.topic.reconcile.CopyAdopter.Adopted;
+import io.sitemirror.worker.topic.reconcile.CopyAdopter.Candidate;
+import io.sitemirror.worker.topic.reconcile.CopyAdopter.Decision;
+import io.sitemirror.worker.topic.reconcile.CopyAdopter.Deferred;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,8 +40,9 @@ public final class MirrorMakerAdopter implements CopyAdopter {
     private final TargetCluster cluster;
     private final LongSupplier nanoClock;
 
-    public MirrorMakerAdopter(Admin admin, KafkaClients clients) {
-        this(new BrokerTargetCluster(admin, clients), System::nanoTime);
+    public MirrorMakerAdopter(
+            Admin admin, KafkaClients clients, Function<String, MirrorMakerConnector> connectorsByOrigin) {
+        this(new BrokerTargetCluster(admin, clients, connectorsByOrigin), System::nanoTime);
     }
 
     MirrorMakerAdopter(TargetCluster cluster, LongSupplier nanoClock) {
@@ -48,7 +55,8 @@ public final class MirrorMakerAdopter implements CopyAdopter {
         if (cluster.isMirrorMakerRunning(originSite)) {
             // It would also write to a copy that is created now.
             Decision deferred = new Deferred(
-                    "MirrorMaker 2 is still running: its group " + originSite + "-mm2 has members.",
+                    "MirrorMaker 2 is still running: the Kafka Connect group of its flow from " + originSite
+                            + " has members.",
                     "Stop all of its processes for this site with SIGTERM. Copying then continues from its progress.");
             return candidates.stream().collect(Collectors.toMap(Candidate::name, unused -> deferred));
         }
@@ -80,7 +88,7 @@ public final class MirrorMakerAdopter implements CopyAdopter {
             if (nextOffset == null && !log.isEmpty()) {
                 return new Deferred(
                         "Partition " + index + " holds records, but MirrorMaker 2 has stored no progress for it.",
-                        "Run MirrorMaker 2 again and stop it with SIGTERM. Deleting the topic copies it again, but destroys the records that its origin no longer has.");
+                        "Check migration.connectors if it ran in a Kafka Connect cluster. Otherwise run it again and stop it with SIGTERM. Deleting the topic copies it again, but destroys the records that its origin no longer has.");
             }
             // Progress for a partition that was never written belongs to a deleted topic.
             if (nextOffset != null && log.endOffset() > 0) {

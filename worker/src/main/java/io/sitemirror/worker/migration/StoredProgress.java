@@ -11,15 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The source offsets of one MirrorMaker 2 flow, built from the records of Kafka Connect's offset topic. A key is
- * {@code ["MirrorSourceConnector", {"cluster", "topic", "partition"}]}, and a value names the last copied offset.
+ * {@code [connector name, {"cluster", "topic", "partition"}]}, and a value names the last copied offset.
  */
 final class StoredProgress {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
     private final String originSite;
+    private final String connectorName;
 
-    StoredProgress(String originSite) {
+    StoredProgress(String originSite, String connectorName) {
+        this.connectorName = connectorName;
         this.originSite = originSite;
     }
 
@@ -27,7 +29,7 @@ final class StoredProgress {
     void applyRecord(byte @Nullable [] key, byte @Nullable [] value) {
         JsonNode keyNode = parseJson(key);
         JsonNode source = keyNode.path(1);
-        if (!keyNode.path(0).asText().equals("MirrorSourceConnector")
+        if (!keyNode.path(0).asText().equals(connectorName)
                 || !source.path("cluster").asText().equals(originSite)
                 || !source.path("partition").isInt()) {
             return;

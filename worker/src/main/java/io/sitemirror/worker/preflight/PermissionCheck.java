@@ -1,7 +1,7 @@
 package io.sitemirror.worker.preflight;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.worker.config.MigrationConfig;
+import io.sitemirror.worker.config.MirrorMakerConnector;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.topic.TopicNames;
 import java.util.ArrayList;
@@ -106,8 +106,9 @@ final class PermissionCheck {
     }
 
     private void requireMirrorMakerProgress(String origin) throws ExecutionException, InterruptedException {
-        String topic = MigrationConfig.getMirrorMakerOffsetTopic(origin);
-        String group = MigrationConfig.getMirrorMakerGroup(origin);
+        MirrorMakerConnector connector = topics.config().migration().getConnector(origin, topics.site());
+        String topic = connector.offsetTopic();
+        String group = connector.group();
         requireOperations(findTopics(topic), AclOperation.READ);
         requireAuthorized(admin.describeTopics(List.of(topic)).allTopicNames(), "READ on topic", topic);
         requireAuthorized(admin.listConsumerGroupOffsets(group).all(), "DESCRIBE on group", group);

@@ -2,8 +2,10 @@ package io.sitemirror.worker.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.config.MirrorMakerConnector;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.TestTopics;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
@@ -29,9 +32,44 @@ class BrokerTargetClusterIT {
                         .get();
             }
 
-            assertThat(new BrokerTargetCluster(admin, new KafkaClients(kafka.getClientProperties()))
+            assertThat(new BrokerTargetCluster(
+                                    admin,
+                                    new KafkaClients(kafka.getClientProperties()),
+                                    BrokerTargetClusterIT::getConnector)
                             .findMaxTimestamps(topic, Set.of(0, 1)))
                     .isEqualTo(Map.of(0, nowMs, 1, -1L));
         }
+    }
+
+    @Test
+    void readsTheProgressOfAListedConnector() throws Exception {
+        EmbeddedKafka kafka = EmbeddedKafka.getShared();
+        String topic = getConnector("north").offsetTopic();
+        String key = "[\"%s\",{\"cluster\":\"north\",\"partition\":0,\"topic\":\"orders\"}]";
+        try (Admin admin = kafka.createAdmin();
+                KafkaProducer<String, String> producer = new KafkaProducer<>(
+                        kafka.getClientProperties(), new StringSerializer(), new StringSerializer())) {
+            TestTopics.createTopic(admin, topic, 1);
+            producer.send(new ProducerRecord<>(
+                            topic, key.formatted("north->east.MirrorSourceConnector"), "{\"offset\":41}"))
+                    .get();
+            producer.send(new ProducerRecord<>(topic, key.formatted("MirrorSourceConnector"), "{\"offset\":99}"))
+                    .get();
+
+            assertThat(new BrokerTargetCluster(
+                                    admin,
+                                    new KafkaClients(kafka.getClientProperties()),
+                                    BrokerTargetClusterIT::getConnector)
+                            .readProgress("north")
+                            .findNextOffset(new TopicPartition("orders", 0)))
+                    .isEqualTo(42);
+        }
+    }
+
+    private static MirrorMakerConnector getConnector(String origin) {
+        return TestConfigs.createThreeSites(
+                        "migration: {connectors: [{from: North, to: east, name: north->east.MirrorSourceConnector, group: connect, offset-topic: listed-connector-offsets}]}")
+                .migration()
+                .getConnector(origin, "east");
     }
 }

@@ -26,7 +26,7 @@ class MirrorMakerAdopterTest implements TargetCluster {
             new Adopted(Map.of(0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 5_000)));
 
     private final LogOffsets[] logs = {new LogOffsets(0, 10, 10), new LogOffsets(0, 0, 0)};
-    private final StoredProgress progress = new StoredProgress("north");
+    private final StoredProgress progress = new StoredProgress("north", "MirrorSourceConnector");
     private boolean running;
     private boolean foreign = true;
     private long nowNanos;

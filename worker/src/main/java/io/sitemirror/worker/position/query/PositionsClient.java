@@ -13,12 +13,18 @@ import io.sitemirror.worker.proto.PositionsResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +33,7 @@ public final class PositionsClient {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final long MIN_POLL_INTERVAL_MS = 500;
     private static final int MAX_ATTEMPT_COUNT = 10;
+    private static final int MAX_NAMED_GROUP_COUNT = 100;
 
     private final Transport transport;
     private final String site;
@@ -91,6 +98,23 @@ public final class PositionsClient {
             // Reports are computed on the thread that translates positions.
             Thread.sleep(MIN_POLL_INTERVAL_MS + report.groups().size() / 20);
         }
+    }
+
+    /** Returns, by group ID, the seeded local topics that members at any site have discovered without subscribing to them. */
+    public Map<String, Set<String>> findUnmatchedTopics(Collection<String> groupIds)
+            throws IOException, InterruptedException {
+        String pattern = groupIds.size() > MAX_NAMED_GROUP_COUNT
+                ? ".*"
+                : groupIds.stream().map(Pattern::quote).collect(Collectors.joining("|"));
+        Map<String, Set<String>> topicsByGroup = new HashMap<>();
+        for (GroupSummary summary : sendRequest(
+                        PositionsRequest.newBuilder().setGroupPattern(pattern).build())
+                .getGroupsList()) {
+            topicsByGroup
+                    .computeIfAbsent(summary.getGroup(), unused -> new HashSet<>())
+                    .addAll(summary.getUnmatchedTopicsList());
+        }
+        return topicsByGroup;
     }
 
     /** Throws {@link IOException} unless all sites report within {@code timeout} that {@code group} is not active. */

@@ -3,6 +3,7 @@ package io.sitemirror.worker.topic.admin;
 import static io.sitemirror.worker.topic.admin.TopicAdmin.DESCRIBE_TIMEOUT_MS;
 import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 
+import io.sitemirror.worker.topic.TopicNames;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -60,11 +62,16 @@ final class GroupPositions {
     }
 
     /** Omits the partitions that no group reads. Throws if the positions of any group are unavailable. */
-    Map<TopicPartition, Position> findLowestPositions(Set<TopicPartition> partitions) {
+    Map<TopicPartition, Position> findLowestPositions(
+            Set<TopicPartition> partitions, BiPredicate<String, String> groupReadsTopic) {
         requireCompleteListing();
+        // The interceptor stores origin offsets in internal groups, which read nothing.
         List<GroupListing> groups =
-                List.copyOf(getResult(admin.listGroups(new ListGroupsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
-                        .all()));
+                getResult(admin.listGroups(new ListGroupsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
+                                .all())
+                        .stream()
+                        .filter(group -> !group.groupId().startsWith(TopicNames.INTERNAL_PREFIX))
+                        .toList();
         Map<TopicPartition, Position> positions = new HashMap<>();
         Map<String, Predicate<String>> newAssignedTopics = new HashMap<>();
         for (int start = 0; start < groups.size(); start += MAX_GROUPS_PER_REQUEST) {
@@ -73,7 +80,7 @@ final class GroupPositions {
                             partitions,
                             newAssignedTopics)
                     .forEach((groupId, offsets) -> offsets.forEach((partition, offset) -> {
-                        if (partitions.contains(partition)) {
+                        if (partitions.contains(partition) && groupReadsTopic.test(groupId, partition.topic())) {
                             positions.merge(
                                     partition,
                                     new Position(groupId, offset),

@@ -4,15 +4,21 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.topic.admin.GroupPositions.Position;
+import java.io.IOException;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 
 /** Finds the groups that have yet to read old records. */
 public final class UnreadRecordScanner {
@@ -30,11 +36,47 @@ public final class UnreadRecordScanner {
     }
 
     /** Returns, by topic, one group that has yet to read a record older than {@code minTimestamps} allows. */
-    public Map<String, String> findLaggingGroups(Map<TopicPartition, Long> minTimestamps) {
+    public Map<String, String> findLaggingGroups(
+            Map<TopicPartition, Long> minTimestamps, GroupSubscriptions subscriptions) {
         if (minTimestamps.isEmpty()) {
             return Map.of();
         }
-        Map<TopicPartition, Position> positions = groupPositions.findLowestPositions(minTimestamps.keySet());
+        Map<String, Set<String>> groupIdsByTopic = new HashMap<>();
+        Map<String, String> laggingGroups = scanPositions(minTimestamps, (groupId, topic) -> {
+            groupIdsByTopic.computeIfAbsent(topic, unused -> new HashSet<>()).add(groupId);
+            return true;
+        });
+        BiPredicate<String, String> readsTopic = findReaders(subscriptions, laggingGroups.values());
+        Set<String> seededGroupIds = new HashSet<>();
+        laggingGroups.forEach((topic, groupId) -> {
+            if (!readsTopic.test(groupId, topic)) {
+                seededGroupIds.addAll(groupIdsByTopic.getOrDefault(topic, Set.of()));
+            }
+        });
+        return seededGroupIds.isEmpty()
+                ? laggingGroups
+                : scanPositions(minTimestamps, findReaders(subscriptions, seededGroupIds));
+    }
+
+    /** Returns whether a group may read a topic in which it has offsets. */
+    private static BiPredicate<String, String> findReaders(
+            GroupSubscriptions subscriptions, Collection<String> groupIds) {
+        try {
+            Map<String, Set<String>> unmatchedTopics =
+                    groupIds.isEmpty() ? Map.of() : subscriptions.findUnmatchedTopics(groupIds);
+            return (groupId, topic) ->
+                    !unmatchedTopics.getOrDefault(groupId, Set.of()).contains(topic);
+        } catch (IOException e) {
+            return (groupId, topic) -> true;
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
+    }
+
+    private Map<String, String> scanPositions(
+            Map<TopicPartition, Long> minTimestamps, BiPredicate<String, String> groupReadsTopic) {
+        Map<TopicPartition, Position> positions =
+                groupPositions.findLowestPositions(minTimestamps.keySet(), groupReadsTopic);
         Map<TopicPartition, Long> startOffsets =
                 topicAdmin.listOffsets(positions.keySet(), partition -> OffsetSpec.earliest());
         Map<TopicPartition, Long> endOffsets =

@@ -2,6 +2,7 @@ package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.topic.admin.GroupSubscriptions;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
 import java.util.function.LongSupplier;
@@ -13,4 +14,5 @@ record ReconcilerContext(
         TopicAdmin admin,
         CatalogStore store,
         CycleProblems problems,
+        GroupSubscriptions groupSubscriptions,
         LongSupplier nanoClock) {}

@@ -16,6 +16,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.BackgroundThread;
+import io.sitemirror.worker.topic.admin.GroupSubscriptions;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.export.ExportPublisher;
@@ -94,6 +95,7 @@ public final class TopicManager implements AutoCloseable {
             Membership membership,
             CatalogStore store,
             CopyAdopter adopter,
+            GroupSubscriptions groupSubscriptions,
             ProblemRegistry problems) {
         ReconcilerContext context = new ReconcilerContext(
                 site,
@@ -101,6 +103,7 @@ public final class TopicManager implements AutoCloseable {
                 new TopicAdmin(admin, clients),
                 store,
                 new CycleProblems(site, problems),
+                groupSubscriptions,
                 System::nanoTime);
         TopicManager manager =
                 new TopicManager(context, clients.startEventLoop("topics"), admin, transport, membership, adopter);

@@ -44,7 +44,7 @@ final class UnreadRecordGuard {
         suspensionCauses.clear();
         scannedBoundsMs = Map.of();
         try {
-            scanner.findLaggingGroups(minTimestamps)
+            scanner.findLaggingGroups(minTimestamps, context.groupSubscriptions())
                     .forEach((name, groupId) ->
                             suspensionCauses.put(name, "group " + groupId + " has yet to read its older records"));
         } catch (InterruptException e) {

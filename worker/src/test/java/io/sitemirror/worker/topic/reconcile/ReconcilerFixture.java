@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -63,12 +64,17 @@ final class ReconcilerFixture implements AutoCloseable {
     final CatalogStore store = startStore("harbor", config);
     private final KafkaEventLoop eventLoop = clients.startEventLoop("lister");
     Duration clockOffset = Duration.ZERO;
+    final Map<String, Set<String>> unmatchedTopicsByGroup = new HashMap<>();
     private final ReconcilerContext context = new ReconcilerContext(
             "harbor",
             config,
             new TopicAdmin(admin, clients),
             store,
             new CycleProblems("harbor", problems),
+            groupIds -> groupIds.stream()
+                    .distinct()
+                    .collect(Collectors.toMap(
+                            groupId -> groupId, groupId -> unmatchedTopicsByGroup.getOrDefault(groupId, Set.of()))),
             () -> System.nanoTime() + clockOffset.toNanos());
     private final TopicDiscovery discovery = new TopicDiscovery(context);
     private CopyReconciler copyReconciler = createCopyReconciler();

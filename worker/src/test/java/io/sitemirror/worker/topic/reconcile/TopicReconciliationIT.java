@@ -315,6 +315,39 @@ class TopicReconciliationIT {
                 () -> assertThat(harbor.getStartOffset(copy)).as("log start").isEqualTo(1));
     }
 
+    @Test
+    void keepsTheBoundDespiteUnmatchedSeedsAndTheInterceptorsGroup() {
+        String copy = createBoundedCopyWithOldRecord("seeded-repartition");
+        for (String groupId : List.of("first-seeded", "second-seeded", "__sitemirror.rewinds.first-seeded")) {
+            harbor.commitOffset(groupId, copy, 0);
+        }
+        harbor.unmatchedTopicsByGroup.put("first-seeded", Set.of(copy));
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+        waitForProblem(copy, "group second-seeded has yet to read");
+
+        harbor.unmatchedTopicsByGroup.put("second-seeded", Set.of(copy));
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+
+        waitForProblem(copy, "shorter retention.ms 604800000");
+        waitForConfigs(copy, Map.of("retention.ms", "604800000"));
+    }
+
+    @Test
+    void keepsTheBoundDespiteAnAbandonedGroup() {
+        String copy = createBoundedCopyWithOldRecord("abandoned-repartition");
+        harbor.commitOffset("abandoned", copy, 0);
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+
+        harbor.runCyclesUntil(() -> {});
+        harbor.runCyclesUntil(() -> {});
+
+        expectFailure(
+                "abandoned-group-unbounds-copy",
+                "copy_unbounded",
+                () -> assertThat(harbor.findProblems(copy))
+                        .noneMatch(problem -> problem.kind().equals("copy_unbounded")));
+    }
+
     private String createBoundedCopyWithOldRecord(String name) {
         String copy = "north." + name;
         exportTopic(name, 1, Map.of("retention.ms", "-1", "segment.bytes", "1048576"));
