@@ -1,9 +1,12 @@
 package io.sitemirror.worker.migration;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.testing.TestConfigs;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,6 +87,7 @@ class MigrationIT {
                     LongStream.range(FIRST_OFFSET, endOffset.get()).boxed().toList();
             waitUntil(() -> assertThat(pollCopy(consumer)).hasSizeGreaterThanOrEqualTo(expectedValues.size()));
             assertThat(copiedRecords).map(ConsumerRecord::value).isEqualTo(expectedValues);
+            expectStaleMirrorMakerProgress(sites, east, endOffset.get());
             assertPositions(north, east);
             assertCompatibilityTopics(new HashMap<>(sites.east.getClientProperties()));
             assertThat(north.listTopics().names().get()).noneMatch(name -> name.startsWith("east."));
@@ -93,6 +97,22 @@ class MigrationIT {
         } finally {
             producerThread.shutdownNow();
         }
+    }
+
+    /** After a rollback, MirrorMaker 2 resumes at its stored progress, and copies every later record again. */
+    private static void expectStaleMirrorMakerProgress(MigrationFixture sites, Admin east, long copiedEndOffset) {
+        Long resumeOffset = new BrokerTargetCluster(
+                        east,
+                        new KafkaClients(sites.east.getClientProperties()),
+                        origin -> TestConfigs.createThreeSites("").migration().getConnector(origin, "east"))
+                .readProgress("north")
+                .findNextOffset(ORIGIN);
+
+        assertThat(resumeOffset).isBetween(FIRST_OFFSET, copiedEndOffset);
+        expectFailure(
+                "rollback-copies-again",
+                "resume offset",
+                () -> assertThat(resumeOffset).as("resume offset").isEqualTo(copiedEndOffset));
     }
 
     private static void createTopics(Admin north, Admin east, KafkaProducer<Long, Long> producer) throws Exception {
