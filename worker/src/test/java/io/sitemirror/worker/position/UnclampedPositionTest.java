@@ -7,8 +7,10 @@ import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -92,6 +94,33 @@ class UnclampedPositionTest extends PositionScenario {
         mesh.advanceSeconds(20);
 
         assertPositions(expectedPosition, expectedPosition, expectedPosition);
+    }
+
+    /** Another group of the shard starts at Harbor during the transaction, which aborts it. */
+    @Test
+    void reportedAgeCoversTheUnclampedPositionAfterAnAbort() {
+        harbor.setEndOffset(ORIGIN, 200);
+        north.commitPosition("billing-1", "east", 500);
+        commitAndWait(north, 500);
+        mesh.advanceSeconds(10);
+        harbor.coordinator.beforeTranslation = () -> {
+            harbor.commitPosition("billing-1", "east", 501);
+            harbor.coordinator.serviceTime = Duration.ofMillis(500);
+        };
+        harbor.markerCount = 1;
+        north.commitPosition("billing-1", "east", 600);
+        north.commitPosition(GROUP, ORIGIN, 600);
+
+        for (long ageMs = 0; readClampedPosition().unclamped().offset() < 600; ageMs += 50) {
+            assertThat(ageMs).isLessThan(10_000);
+            assertThat(harbor.getStatus(ORIGIN).stream()
+                            .mapToLong(CheckpointStatus::ageMs)
+                            .max()
+                            .orElseThrow())
+                    .as("reported age")
+                    .isGreaterThanOrEqualTo(ageMs);
+            mesh.simulation.advanceTime(Duration.ofMillis(50));
+        }
     }
 
     @Test

@@ -296,12 +296,32 @@ final class TranslationTransaction {
         context.reader().getOpenPositions(identity.producerId()).forEach(context.state()::requestRewrite);
     }
 
+    /**
+     * Stores the checkpoint of an aborted write whose position was clamped already. Its retry can be deferred, and the
+     * reported age does not wait for that.
+     */
+    private void advanceUnclamped(Write write) {
+        PositionState position = write.position();
+        OriginPosition previous = position.getUnclamped();
+        OriginPosition next = write.getUnclamped();
+        if (previous != null
+                && next != null
+                && next.topicId().equals(previous.topicId())
+                && next.offset() > previous.offset()
+                && position.isImported()
+                && write.lineage().equals(position.getLineage())
+                && context.planner().isStillValid(write)) {
+            context.state().setUnclamped(position, next);
+        }
+    }
+
     private void resolveWrites(boolean committed) {
         for (Write write : unresolvedWrites) {
             if (committed) {
                 context.planner().confirmWrite(write);
                 context.onTranslated().accept(write.checkpoint());
             } else {
+                advanceUnclamped(write);
                 context.planner().retryWrite(write);
             }
         }
