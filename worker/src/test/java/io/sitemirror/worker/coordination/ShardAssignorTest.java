@@ -86,6 +86,35 @@ class ShardAssignorTest {
         assertThat(assignShards(IDENTITY, workers, initial).leader()).isEqualTo(upgraded);
     }
 
+    @Property(tries = 200)
+    void rollingUpgradeReturnsNoPositionShardToALegacyWorker(
+            @ForAll @IntRange(min = 2, max = 12) int workerCount, @ForAll Random random) {
+        List<WorkerInfo> workers = new ArrayList<>(createWorkers(workerCount));
+        Collections.shuffle(workers, random);
+        List<SiteAssignment> assignments = new ArrayList<>(List.of(assignShards(IDENTITY, workers, null)));
+
+        for (WorkerInfo legacy : List.copyOf(workers)) {
+            workers.remove(legacy);
+            assignments.add(assignShards(IDENTITY, workers, assignments.get(assignments.size() - 1)));
+            workers.add(WorkerInfo.create(legacy.address(), 0));
+            assignments.add(assignShards(IDENTITY, workers, assignments.get(assignments.size() - 1)));
+            if (workers.stream().filter(worker -> !worker.isLegacy()).count() > 1) {
+                // The upgraded worker restarts.
+                workers.remove(workers.size() - 1);
+                assignments.add(assignShards(IDENTITY, workers, assignments.get(assignments.size() - 1)));
+                workers.add(WorkerInfo.create(legacy.address(), 1));
+                assignments.add(assignShards(IDENTITY, workers, assignments.get(assignments.size() - 1)));
+            }
+        }
+
+        IntStream.range(0, IDENTITY.positionShardCount())
+                .forEach(shard -> assertThat(assignments)
+                        .map(assignment ->
+                                !assignment.positionOwners().get(shard).isLegacy())
+                        .isSorted());
+        assertBalanced(workers, assignments.get(assignments.size() - 1).positionOwners());
+    }
+
     @Test
     void disconnectedMajorityKeepsItsShare() {
         List<WorkerInfo> workers = createWorkers(3);
