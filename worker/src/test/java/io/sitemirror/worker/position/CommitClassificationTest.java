@@ -87,6 +87,17 @@ class CommitClassificationTest extends CommitScenario {
         assertPositions(position, position, position);
     }
 
+    /** The consumer starts on 1,000, and seeks to 100. */
+    @Test
+    void seekDirectlyAfterATranslationIsARewind() {
+        commitAndWait(north, 1_000);
+
+        commitAndWait(east, 110);
+        mesh.advanceSeconds(10);
+
+        assertPositions(110, 110, 110);
+    }
+
     @Test
     void coordinatorFailoverWithoutWorkersReplacesNoOffsetOfAMember() {
         north.joinGroup(GROUP, List.of(ORIGIN));

@@ -70,6 +70,17 @@ class OpenPositionBugsTest extends CommitScenario {
         expectPosition(AMBIGUOUS, east, 900, 110);
     }
 
+    /** The consumer has fetched 100 at East before North's last commit is translated. */
+    @Test
+    void firstCommitOfAnAssignConsumerThatStartedBeforeATranslationIsNoRewind() {
+        commitAndWait(north, 1_000);
+
+        commitAndWait(east, 110);
+        mesh.advanceSeconds(10);
+
+        expectPosition("translation-before-first-commit", north, 1_000, 110);
+    }
+
     @Test
     void compactedCommitsOfAFormerSiteAreNoRewind() {
         north.killWorkers();
