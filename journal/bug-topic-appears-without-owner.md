@@ -15,6 +15,11 @@ Such a topic has no known creation time. Using the takeover's time would discard
 
 **Cost.** One record of about 9 bytes per topic in each shard, at most every 10 s while topics change. Former releases ignore it. With over 50,000 topics it is not stored.
 
+## A topic that appears before the group's first commit
+
+It was new only while the group could get no seeds, and `failover` then exited with 0 (seed 78320). A group's first seeding now covers the topics since its start.
+The test is `seedsASimilarTopicThatAppearsBetweenTheGroupsStartAndItsFirstCommit`.
+
 ## A side effect that the same runs showed
 
 An `assign()` group got seeds in `orders-eu` when a seeded origin of `orders` grew, and `failover` then exited with 1 in `seeded` (seeds 12951, 13314). Similar names now count only for groups

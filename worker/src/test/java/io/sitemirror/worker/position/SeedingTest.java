@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.topic.OriginTopic;
@@ -151,6 +152,40 @@ class SeedingTest extends PositionScenario {
 
         assertThat(groups).map(group -> fetchPosition(east, group, 3_000)).containsOnly(0L);
         assertThat(north.getProblemKinds()).isEmpty();
+    }
+
+    @Test
+    void patternThatTheBrokerHasNotResolvedSeedsNoExistingTopicWhereTheGroupRuns() {
+        addCopies(north, "audit");
+        addCopies(east, "audit");
+        mesh.advanceSeconds(2);
+        north.coordinator.members.subscribe(
+                new SimulatedGroupMembers.Member(GROUP, "old", "orders"), List.of("orders"));
+        commitAndWait(north, 200);
+
+        north.coordinator
+                .getLog(GroupRecord.TOPIC, GROUP)
+                .appendRecords(List.of(CoordinatorRecords.createPatternMember(GROUP, "new", "orders|.*audit")));
+        commitAndWait(north, 210);
+        mesh.advanceSeconds(5);
+
+        assertThat(north.coordinator.fetchOffset(GROUP, AUDIT)).isNull();
+        assertThat(east.coordinator.fetchOffset(GROUP, AUDIT)).isNotNull();
+    }
+
+    @Test
+    void seedsASimilarTopicThatAppearsBetweenTheGroupsStartAndItsFirstCommit() {
+        east.joinGroup("other", List.of(ORIGIN));
+        mesh.advanceSeconds(1);
+        addCopies(east, "orders-eu");
+        addCopies(north, "orders-eu");
+        mesh.advanceSeconds(3);
+
+        east.commitPosition("other", ORIGIN, 5);
+        mesh.advanceSeconds(3);
+
+        assertThat(north.coordinator.fetchOffset("other", new TopicPartition("harbor.orders-eu", 0)))
+                .isNotNull();
     }
 
     @Test

@@ -84,16 +84,32 @@ final class Seeder {
                 retireSeeds(group);
             }
             // A group that never commits chooses its start at every restart, and does so at another site too.
-            Map<TopicPartition, Reason> seeds = group.included && hasCommit
-                    ? findSeeds(
-                            group, findTopics(group, previousPartitionCounts, topicsByPattern), previousPartitionCounts)
-                    : Map.of();
+            Map<TopicPartition, Reason> seeds = Map.of();
+            if (group.included && hasCommit) {
+                Map<String, Integer> counts =
+                        group.seeded || group.getTopicsToSeed().isEmpty()
+                                ? previousPartitionCounts
+                                : addEarlierTopics(group, previousPartitionCounts);
+                group.seeded = true;
+                seeds = findSeeds(group, findTopics(group, counts, topicsByPattern), counts);
+            }
             group.setExceededSeedLimit(addSeeds(group, seeds));
             if (group.included && hasCommit) {
                 state.presumedSeeds.findTopics(group).forEach(topic -> addPresumedSeeds(group, topic));
             }
             onSeeded.accept(group);
         }
+    }
+
+    /** Adds the topics that appeared between the group's start and its first commit, and that it has not discovered. */
+    private Map<String, Integer> addEarlierTopics(GroupState group, Map<String, Integer> previousPartitionCounts) {
+        List<String> names = state.knownTopics.findTopicsCreatedBetween(group.loadTimeMs, Long.MAX_VALUE);
+        if (names.isEmpty()) {
+            return previousPartitionCounts;
+        }
+        Map<String, Integer> counts = new HashMap<>(previousPartitionCounts);
+        names.stream().filter(name -> !group.getTopicsToSeed().contains(name)).forEach(name -> counts.put(name, 0));
+        return counts;
     }
 
     /** Adds the {@code seeds} that the limits permit. Returns the description of an exceeded limit, or null. */
@@ -209,9 +225,13 @@ final class Seeder {
                     .forEach(other -> topics.put(other, Reason.INFERRED));
         }
         for (String pattern : patterns) {
+            // The broker resolves a member's new pattern up to 10 s late.
+            boolean subscribed = !group.getSubscribedTopics().isEmpty()
+                    && group.getPatterns().contains(pattern);
             topicsByPattern
                     .computeIfAbsent(pattern, this::findMatchingTopics)
-                    .forEach(name -> topics.putIfAbsent(name, Reason.INFERRED));
+                    .forEach(name -> topics.put(
+                            name, subscribed ? Reason.SUBSCRIBED : topics.getOrDefault(name, Reason.INFERRED)));
         }
         return topics;
     }

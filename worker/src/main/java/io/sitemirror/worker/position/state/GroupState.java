@@ -44,7 +44,10 @@ public final class GroupState {
     public long versionImportNanos;
 
     /** When this owner learned of the group. */
-    final long loadTimeMs;
+    public final long loadTimeMs;
+
+    /** Whether this owner has determined the group's seeds, which requires a commit. */
+    public boolean seeded;
 
     /** The topics of the last subscription that had members. It is not stored once the group is empty. */
     private Set<String> lastSubscribedTopics = Set.of();

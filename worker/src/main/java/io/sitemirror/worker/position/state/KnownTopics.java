@@ -111,7 +111,7 @@ public final class KnownTopics {
     }
 
     /** Returns the topics that appeared from {@code startMs} until before {@code endMs}. */
-    List<String> findTopicsCreatedBetween(long startMs, long endMs) {
+    public List<String> findTopicsCreatedBetween(long startMs, long endMs) {
         return creations.entrySet().stream()
                 .filter(entry ->
                         entry.getValue().timeMs() >= startMs && entry.getValue().timeMs() < endMs)
