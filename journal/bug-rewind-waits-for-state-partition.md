@@ -10,3 +10,8 @@
 Using them only while the state partition stalls was not attempted. Translating first would trade this delay for a lost rewind.
 
 **Test.** `OpenCommitBugTest.rewindIsTranslatedWhileItsStatePartitionHasNoLeader`, expected to fail.
+
+## Moves and first commits no longer wait
+
+Their versions change no lineage, so a successor that lacks one loses only an advance, as between two snapshots. They are still stored at once, but their translations do not wait for that.
+The tests are `StateLossTest.moveIsTranslatedWhileItsVersionCannotBeStoredAndSurvivesATakeover` and the one after it; both failed before.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A group that commits at more than one site. */
 class PositionConflictTest extends PositionScenario {
@@ -54,6 +56,36 @@ class PositionConflictTest extends PositionScenario {
         assertThat(harbor.getProblemKinds()).isEmpty();
         commitAndWait(harbor, 700);
         assertPositions(700, 700, 700);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"[] | 507", "[] | 800", "[{pattern: billing, site: east}] | 800"})
+    void conflictStaysResolvedWhenItsOwnerIsRemovedOrChanged(String owners, long position) {
+        startConflict();
+        configureGroups("owners: [{pattern: billing, site: north}]");
+        mesh.advanceSeconds(10);
+        commitAndWait(north, position);
+
+        configureGroups("owners: " + owners);
+        mesh.advanceSeconds(10);
+
+        assertPositions(position, position, position);
+        mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
+    }
+
+    @Test
+    void removalOfTheOwnerRestoresTheConflictOfAGroupThatStillRunsAtBothSites() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        startConflict();
+        configureGroups("owners: [{pattern: billing, site: north}]");
+        mesh.advanceSeconds(10);
+
+        configureGroups("");
+        mesh.advanceSeconds(10);
+
+        assertPositions(507, 207, 207);
     }
 
     private void startConflict() {

@@ -231,6 +231,46 @@ class StateLossTest extends CommitScenario {
     }
 
     @Test
+    void moveIsTranslatedWhileItsVersionCannotBeStoredAndSurvivesATakeover() {
+        SimulatedLog stateLog = north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        stateLog.setHealth(SimulatedLog.Health.LEADERLESS);
+        commitAndWait(east, 200);
+        commitAndWait(east, 300);
+        assertPositions(300, 300, 300);
+
+        mesh.isolateSite(north);
+        north.killWorkers();
+        stateLog.setHealth(SimulatedLog.Health.WRITABLE);
+        restartWorkers(north);
+        assertPositions(300, 300, 300);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+        commitAndWait(east, 400);
+        assertPositions(400, 400, 400);
+    }
+
+    @Test
+    void firstCommitIsTranslatedWhileItsVersionCannotBeStoredAndCausesNoConflict() {
+        SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, "other");
+        stateLog.setHealth(SimulatedLog.Health.LEADERLESS);
+        north.commitPosition("other", ORIGIN, 40);
+        mesh.advanceSeconds(2);
+        assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(40);
+
+        mesh.isolateSite(east);
+        east.killWorkers();
+        stateLog.setHealth(SimulatedLog.Health.WRITABLE);
+        restartWorkers(east);
+        east.commitPosition("other", ORIGIN, 50);
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+
+        assertThat(mesh.sites).map(site -> site.fetchPosition("other", ORIGIN)).containsOnly(50L);
+        mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
+    }
+
+    @Test
     void restoredOriginRegainsItsLaterCommit() {
         Backup backup = commitAndBackUp(north, 200);
         commitAndWait(north, 900);

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class ShardState {
     private final Set<PositionState> inferredSeedPositions = new HashSet<>();
     private final Map<String, Long> silenceStartsMs = new HashMap<>();
     private int positionCount;
+    private boolean versionUnstored;
     private boolean replayFinished;
     private MirrorScope scope;
     private @Nullable CheckpointVersion lastVersion;
@@ -276,8 +278,33 @@ public final class ShardState {
         requiredStores.add(position);
     }
 
+    /**
+     * Stores {@code position} at once for its new {@code version}. Translations do not wait for that of a first commit or
+     * a plain move: a successor that lacks it takes them for advances.
+     */
+    private void storeVersion(PositionState position, CheckpointVersion version) {
+        MergeResult merge = position.mergeVersions();
+        boolean continuesLineage = merge.winners().isEmpty()
+                ? position.getCommittedOffset() == PositionState.NO_OFFSET && Lineage.ROOT.includes(version.lineage())
+                : merge.getKind() != CheckpointVersion.Kind.RETIRED
+                        && version.lineage().equals(position.getLineage());
+        boolean isAdvance = continuesLineage
+                && version.kind() == CheckpointVersion.Kind.COMMIT
+                && !merge.isIndependent()
+                && Stream.concat(merge.winners().stream(), Stream.of(version))
+                        .allMatch(each -> !each.declaresConflict()
+                                && !each.details().foreign()
+                                && each.lineage().equals(version.lineage()));
+        if (isAdvance) {
+            requestStore(position);
+            versionUnstored = true;
+        } else {
+            requireStore(position);
+        }
+    }
+
     public boolean isStoreRequired() {
-        return !requiredStores.isEmpty() || !versionsToStore.isEmpty();
+        return versionUnstored || !requiredStores.isEmpty() || !versionsToStore.isEmpty();
     }
 
     public boolean hasUnstoredChanges() {
@@ -348,6 +375,16 @@ public final class ShardState {
         }
         storeCommittedOffset(position, commit.offset(), commit.metadata(), true);
         recovery.recordTranslation(position);
+        if (local != null) {
+            withdrawFromConflict(position, position.mergeVersions());
+        }
+    }
+
+    /** Retires the local commit once the configured owner's has replaced it, so that the conflict cannot return. */
+    private void withdrawFromConflict(PositionState position, MergeResult merge) {
+        if (position.isImported() && merge.participants().contains(scope.site()) && !merge.includesSite(scope.site())) {
+            retireLocalCheckpoint(position);
+        }
     }
 
     /** Records that the committed offset is the result of merging checkpoints whose join is {@code lineage}. */
@@ -503,6 +540,7 @@ public final class ShardState {
         if (merge.isIndependent()) {
             position.clearConflictEvidence();
             setUnclamped(position, null);
+            withdrawFromConflict(position, merge);
         }
         countSeed(position, merge);
     }
@@ -562,7 +600,7 @@ public final class ShardState {
                 position.setClampedEndOffset(0);
                 setUnclamped(position, null);
             }
-            requireStore(position);
+            storeVersion(position, version);
             groupsToSeed.add(position.group);
             position.group.versionImportNanos = clock.getNanoTime();
         }
@@ -596,7 +634,7 @@ public final class ShardState {
     public void setLocalCheckpoint(PositionState position, Checkpoint checkpoint) {
         Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
         if (previous == null || !previous.version().equals(checkpoint.version())) {
-            requireStore(position);
+            storeVersion(position, checkpoint.version());
         }
         if (previous == null
                 || previous.version().getRun() != checkpoint.version().getRun()) {
@@ -756,6 +794,7 @@ public final class ShardState {
     /** Returns the task to run once the changes so far are durable. */
     public Runnable takeStoreCompletionTask() {
         List<PositionState> required = List.copyOf(requiredStores);
+        versionUnstored = false;
         requiredStores.clear();
         List<PositionState> positions = List.copyOf(versionsToStore);
         versionsToStore.clear();
