@@ -6,6 +6,7 @@ import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
@@ -170,6 +171,9 @@ final class GroupInspector {
             if (current != null && current.version().kind() == CheckpointVersion.Kind.COMMIT) {
                 commitSources.add(position.getSource());
             }
+            if (current != null && isBehindCurrentCommit(position, current)) {
+                summary.setInexact(true);
+            }
             if (isTranslationWithheld(position)) {
                 summary.setWithheldPositionCount(summary.getWithheldPositionCount() + 1);
             }
@@ -258,6 +262,25 @@ final class GroupInspector {
         LocalPosition translation = offsets.toLocal(position.partition, checkpoint.position());
         summary.setLookupPending(summary.getLookupPending() || translation == null);
         return !isExactlyAt(translation, position.getCommittedOffset());
+    }
+
+    /** Returns whether {@code selected} won only because a further commit of its lineage translates to an earlier offset. */
+    private static boolean isBehindCurrentCommit(PositionState position, Checkpoint selected) {
+        MergeResult merge = position.mergeVersions();
+        return merge.getKind() == CheckpointVersion.Kind.COMMIT
+                && !merge.isIndependent()
+                && position.getTranslationState() != TranslationState.ACTIVE
+                && position.getCheckpoints().stream()
+                        .anyMatch(other -> merge.includesSite(other.getSite())
+                                && other.version()
+                                        .lineage()
+                                        .rewinds()
+                                        .equals(selected.version().lineage().rewinds())
+                                && other.position()
+                                        .topicId()
+                                        .equals(selected.position().topicId())
+                                && other.position().offset()
+                                        > selected.position().offset());
     }
 
     private boolean isTranslationWithheld(PositionState position) {

@@ -305,7 +305,6 @@ final class PositionSimulation {
                 mesh.traceEvent("{}: {} starts at record {}", target, log.partition, log.getStartIndex());
             }
         });
-        advanceSeconds(10);
         moveWithFailover(target);
     }
 

@@ -26,7 +26,7 @@ public final class LocalLog {
 
     /** A refresh of the log start that takes longer than this leaves the start unknown. */
     private static final long START_REFRESH_TIMEOUT_NANOS =
-            Duration.ofSeconds(1).toNanos();
+            Duration.ofMillis(400).toNanos();
 
     /** Receives the changes of a log. */
     public interface Listener {
@@ -55,6 +55,7 @@ public final class LocalLog {
     private long startLookupNanos;
     private long endLookupNanos;
     private boolean startLookupPending;
+    private boolean startRefreshScheduled;
     private boolean endLookupPending;
     private boolean endLookedUp;
     private boolean endRequested;
@@ -81,8 +82,16 @@ public final class LocalLog {
         return startOffset;
     }
 
-    /** Returns the log start, or {@link #PENDING} while the leader does not answer its refresh. */
+    /** Returns the log start, or {@link #PENDING} while the leader does not answer. Refreshes it for the next call. */
     public long findRecentStartOffset() {
+        if (!startRefreshScheduled) {
+            // The timeout must not start during the caller's task, which may inspect thousands of groups.
+            startRefreshScheduled = true;
+            reader.schedule(Duration.ZERO, () -> {
+                startRefreshScheduled = false;
+                refreshStartOffset();
+            });
+        }
         return startLookupPending && reader.getNanoTime() - startLookupNanos > START_REFRESH_TIMEOUT_NANOS
                 ? PENDING
                 : startOffset;
@@ -112,6 +121,7 @@ public final class LocalLog {
         endOffset = 0;
         endLookedUp = false;
         startLookupPending = false;
+        startRefreshScheduled = false;
         endLookupPending = false;
         refreshStartOffset();
     }

@@ -137,6 +137,7 @@ public final class MapRecovery implements Cancellable {
             startOffset = Math.max(startOffset, prefix.copyEndOffset());
         }
         Replay replay = new Replay(storedMap, validMap, endOffset);
+        replay.followsDeletedOffsets = logStartOffset > validMap.progress().copyEndOffset();
         if ((skipsLongInterval || storedMap.segments().isEmpty())
                 && endOffset - startOffset > MAX_REBUILT_OFFSET_COUNT) {
             replay.replayEnds(startOffset);
@@ -156,6 +157,9 @@ public final class MapRecovery implements Cancellable {
 
         /** The first batch after the last record whose producer is not identified. */
         private long unknownOffset = Long.MAX_VALUE;
+
+        /** Whether retention has deleted unmapped offsets before the next record. They may have held records. */
+        private boolean followsDeletedOffsets;
 
         Replay(OffsetMap storedMap, OffsetMap validMap, long endOffset) {
             this.storedMap = storedMap;
@@ -202,9 +206,10 @@ public final class MapRecovery implements Cancellable {
         }
 
         private void replayRecord(long copyOffset, OriginHeader header) {
-            if (unknownOffset < copyOffset) {
+            if (unknownOffset < copyOffset || followsDeletedOffsets) {
                 builder.skipTo(copyOffset);
             }
+            followsDeletedOffsets = false;
             unknownOffset = Long.MAX_VALUE;
             builder.restoreGaps(storedMap, copyOffset, header);
             builder.replayRecord(copyOffset, header);

@@ -227,9 +227,11 @@ public final class TranslationPlanner {
         }
         List<Checkpoint> candidates =
                 keepsLocalOffset(position, merge) ? List.of() : selector.findCandidates(position, merge);
-        String source = candidates.isEmpty()
-                ? site
-                : candidates.get(candidates.size() - 1).getSite();
+        // Only their translations order several candidates, so the local commit is not known to be the current one.
+        String source = site;
+        for (Checkpoint candidate : candidates) {
+            source = isOwnCommit(position, candidate.getSite()) ? source : candidate.getSite();
+        }
         if (candidates.isEmpty() || isOwnCommit(position, source)) {
             summary.setState(position, TranslationState.LOCAL, site, merge);
         } else if (!state.getScope().includesPartition(position.partition)) {
