@@ -137,6 +137,7 @@ final class SubscriptionInspector {
                 lastSubscription.add(topic);
                 expressions.addAll(commitPatterns);
             } else if (version.kind() == CheckpointVersion.Kind.SEED
+                    && !position.isSeedRemoteOnly()
                     && position.getCommittedOffset() == PositionState.NO_OFFSET) {
                 lastSubscription.add(topic);
             }

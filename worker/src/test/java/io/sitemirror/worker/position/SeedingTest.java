@@ -188,6 +188,25 @@ class SeedingTest extends PositionScenario {
                 .isNotNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void originThatIsOlderThanTheGroupIsSeededOnlyAtOtherSites(boolean subscribes) {
+        if (subscribes) {
+            north.joinGroup("other", List.of(ORIGIN, "east"));
+        }
+        north.commitPosition("other", ORIGIN, 5);
+        north.commitPosition("other", "east", 5);
+        mesh.advanceSeconds(5);
+
+        north.killWorkers();
+        north.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertThat(mesh.sites)
+                .map(site -> site.fetchPosition("other", "harbor"))
+                .containsExactly(-1L, 0L, 0L);
+    }
+
     @Test
     void seedsAPartitionThatIsAddedToASeededTopic() {
         TopicCatalog catalog = east.catalog.get();

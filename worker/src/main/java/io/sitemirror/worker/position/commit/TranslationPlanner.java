@@ -272,7 +272,8 @@ public final class TranslationPlanner {
                         && ((position.hasOwnCommit()
                                         && !position.lacksRewind(CheckpointVersion.joinLineages(merge.winners())))
                                 || merge.winners().stream()
-                                        .anyMatch(seed -> seed.site().equals(site) && !seed.passive())));
+                                        .anyMatch(seed -> seed.site().equals(site)
+                                                && (!seed.passive() || position.isSeedRemoteOnly()))));
     }
 
     /** Returns whether {@code write} is to be committed now, and otherwise records the position's state. */

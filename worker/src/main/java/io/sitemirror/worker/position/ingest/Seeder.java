@@ -15,7 +15,6 @@ import io.sitemirror.worker.position.state.PresumedSeeds;
 import io.sitemirror.worker.position.state.ShardState;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -60,7 +59,13 @@ final class Seeder {
     private enum Reason {
         SUBSCRIBED,
         ASSIGNED,
-        INFERRED
+        /** An existing further origin of a topic that the group reads at this site. Other sites take it for inferred. */
+        NAMESAKE,
+        INFERRED;
+
+        boolean isInferred() {
+            return this == NAMESAKE || this == INFERRED;
+        }
     }
 
     private final ShardState state;
@@ -121,11 +126,12 @@ final class Seeder {
         if (seeds.size() > Math.max(GUARANTEED_SEED_COUNT, MAX_SEEDS_PER_SHARD - state.getSeedCount())) {
             return describeLimit(seeds.size(), shardLimit + MAX_SEEDS_PER_SHARD + " seeds");
         }
-        int inferredCount = Collections.frequency(seeds.values(), Reason.INFERRED);
+        int inferredCount =
+                (int) seeds.values().stream().filter(Reason::isInferred).count();
         boolean exceeded = inferredCount
                 > Math.max(GUARANTEED_SEED_COUNT, MAX_INFERRED_SEEDS_PER_SHARD - state.getInferredSeedCount());
         seeds.forEach((partition, reason) -> {
-            if (!exceeded || reason != Reason.INFERRED) {
+            if (!exceeded || !reason.isInferred()) {
                 seedPartition(group, partition, reason);
             }
         });
@@ -220,9 +226,10 @@ final class Seeder {
             List<String> unread = scope.findNamesakes(name).stream()
                     .filter(other -> !topics.containsKey(other))
                     .toList();
+            boolean readHere = topics.get(name) != Reason.INFERRED;
             unread.stream()
                     .filter(other -> unread.size() == 1 || previousPartitionCounts.getOrDefault(other, -1) == 0)
-                    .forEach(other -> topics.put(other, Reason.INFERRED));
+                    .forEach(other -> topics.put(other, readHere ? Reason.NAMESAKE : Reason.INFERRED));
         }
         for (String pattern : patterns) {
             // The broker resolves a member's new pattern up to 10 s late.
@@ -349,15 +356,16 @@ final class Seeder {
         Uuid topicId = Objects.requireNonNull(state.getScope().topics().get(partition.topic()))
                 .originId();
         Checkpoint former = findLowestWinner(position);
-        CheckpointVersion version = state.createSeedVersion(position, reason == Reason.INFERRED);
+        CheckpointVersion version = state.createSeedVersion(position, reason.isInferred());
+        position.setSeedRemoteOnly(reason == Reason.NAMESAKE);
         if (former != null
-                && (reason == Reason.INFERRED || !former.position().topicId().equals(topicId))) {
+                && (reason.isInferred() || !former.position().topicId().equals(topicId))) {
             // The topic was recreated. This position precedes the new records, and the unread ones that copies still
             // hold.
             state.setLocalCheckpoint(
                     position,
                     former.withVersion(version.withDetails(former.version().details())));
-        } else if (reason != Reason.INFERRED
+        } else if (!reason.isInferred()
                 && (position.isSubscribed() || (reason == Reason.ASSIGNED && hasRecentCommit(group, partition.topic())))
                 && state.getScope().startsAtLatest(group.name)) {
             state.addLogEndSeed(position, version);

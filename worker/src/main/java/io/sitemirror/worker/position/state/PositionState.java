@@ -84,6 +84,9 @@ public final class PositionState {
     /** Whether the local checkpoint is one of the {@link PresumedSeeds}. */
     private boolean seedPresumed;
 
+    /** Whether the local inferred seed is committed only at other sites, because its partition is older than the group. */
+    private boolean seedRemoteOnly;
+
     // The remaining fields are not stored.
 
     /** Null once the position is removed. */
@@ -459,6 +462,7 @@ public final class PositionState {
                 .setRemovalPending(removalPending)
                 .setSeedDue(seedDue)
                 .setSeedPresumed(seedPresumed)
+                .setSeedRemoteOnly(seedRemoteOnly)
                 .setLastActiveSite(group.isLastActiveSite())
                 .setCheckpointsOutdated(checkpointsOutdated));
     }
@@ -483,6 +487,7 @@ public final class PositionState {
         retirementTimeMs = stored.getRetirementTimeMs();
         removalPending = stored.getRemovalPending();
         seedDue = stored.getSeedDue();
+        seedRemoteOnly = stored.getSeedRemoteOnly();
         seedPresumed = stored.getSeedPresumed();
         group.setLastActiveSite(stored.getLastActiveSite());
         checkpointsOutdated = stored.getCheckpointsOutdated();
@@ -591,6 +596,14 @@ public final class PositionState {
 
     void setSeedPresumed(boolean presumed) {
         seedPresumed = presumed;
+    }
+
+    public boolean isSeedRemoteOnly() {
+        return seedRemoteOnly;
+    }
+
+    public void setSeedRemoteOnly(boolean remoteOnly) {
+        seedRemoteOnly = remoteOnly;
     }
 
     void setSeedDue(boolean due) {
