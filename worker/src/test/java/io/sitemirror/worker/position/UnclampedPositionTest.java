@@ -7,6 +7,7 @@ import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.nio.ByteBuffer;
@@ -40,6 +41,26 @@ class UnclampedPositionTest extends PositionScenario {
         assertThat(readClampedPosition().unclamped().offset()).isEqualTo(500);
         assertThat(readClampedPosition().committedOffset()).isEqualTo(400 + harbor.getShift(ORIGIN));
         commitAndWait(harbor, 500);
+        assertThat(readClampedPosition()).isNull();
+    }
+
+    @Test
+    void rewindWhoseStoredCheckpointIsLostStillDiscardsTheUnclampedValue() {
+        harbor.setEndOffset(ORIGIN, 200);
+        commitAndWait(north, 500);
+        // The next snapshot stores the unclamped value.
+        mesh.advanceSeconds(12);
+        SimulatedLog stateLog = harbor.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        long durableEndOffset = stateLog.getEndOffset();
+        commitAndWait(north, 20);
+
+        mesh.isolateSite(harbor);
+        harbor.killWorkers();
+        stateLog.truncate(durableEndOffset);
+        harbor.restoreWorkers();
+        mesh.advanceSeconds(5);
+
+        assertPositions(20, 20, 20);
         assertThat(readClampedPosition()).isNull();
     }
 

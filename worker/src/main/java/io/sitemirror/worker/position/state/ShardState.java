@@ -367,6 +367,10 @@ public final class ShardState {
                 ? position.findCheckpoint(scope.site())
                 : null;
         position.prepareTranslation(replayed, unstoredRewind);
+        if (unstoredRewind) {
+            position.setClampedEndOffset(0);
+            setUnclamped(position, null);
+        }
         if (local != null && !position.mergeVersions().isIndependent()) {
             setLocalCheckpoint(
                     position,
