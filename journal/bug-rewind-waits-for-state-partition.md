@@ -7,7 +7,18 @@
 **Cause.** A new version is stored before it is translated. Otherwise a successor would load the older lineage and undo the rewind.
 
 **Attempt.** Keeping the state in control groups was built and measured in [position-state-store.md](position-state-store.md), and rejected: one power loss would then take both copies of a rewind.
-Using them only while the state partition stalls was not attempted. Translating first would trade this delay for a lost rewind.
+Using them only while the state partition stalls was not attempted.
+
+**Second attempt.** A successor already keeps a lower translation that its stored state does not explain. So I let a shard translate unstored versions once its state partition had stalled for 1 s.
+The test below then passed, and the 1,000 simulation seeds showed no new violation. Two directed histories did, in which the owner also fails during the stall and the source becomes unreachable:
+
+| History | Result |
+|---|---|
+| North rewinds to 20 and commits 30, which East translates, and then 40. The group moves to East and commits 80. | The successor does not know the rewind's lineage, so all sites return to 40, although East had translated the rewind. |
+| A position with the unclamped value 500 is rewound to 20 | The successor published 500 again. That is [now fixed](bug-unclamped-value-outlives-rewind.md), but only for a rewind below the clamped offset. |
+
+Waiting does not serve those groups better: they would start at the old offset. But it reports the true age, whereas the attempt confirms a rewind that a crash can undo. It would also leave the waits of a takeover and of the clamped
+partition. I reverted it. A complete fix has to put the version into the offsets partition with its translation, and workers of `a6ff76c` would ignore it there.
 
 **Test.** `OpenCommitBugTest.rewindIsTranslatedWhileItsStatePartitionHasNoLeader`, expected to fail.
 

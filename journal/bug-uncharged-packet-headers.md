@@ -1,9 +1,25 @@
 # IPv6 and tunnel headers are not charged to the budget
 
-Open; no fix was attempted. Found by reading `WireSize`, which assumes IPv4, TCP timestamps and an MTU of 1,500 bytes.
+**Found by** reading `WireSize`. **Fixed** on Linux.
 
-IPv6 carries 1,428 instead of 1,448 bytes per full packet, so the same payload takes 1.4% more of the link, against a margin of 1.5% that bursts also use.
-A tunnel adds its own headers. These figures are arithmetic; no overrun was measured.
+**Cause.** Each segment that the kernel reported counted as 52 bytes of headers, as in IPv4.
 
-The address family could be read from the socket. A tunnel's overhead is invisible to a worker and needs a setting; lowering the budget by that share has the same effect.
-There is no test, because the testbed's shaper is a TCP proxy and sees no packets.
+**Fix.** The header size follows the socket's address family and segment size. A tunnel lowers the MTU by its overhead, so what a full packet lacks to 1,500 bytes is charged too, up to 220 bytes.
+A setting was rejected, because the default would stay wrong.
+
+    TUNNEL_BYTES=220 BUDGET_MBIT=40 WORKERS=1 OUTAGE_S=40 testbed/packet-level/run \
+        --payload random --rate 600 --partitions 6 --groups 10 --warm-up 20s
+
+| Build, one run each on three cores | Worst second, to and from Harbor | Use in the backlog | Backlog ends after |
+|---|---|---|---|
+| `a6ff76c` | **119.2%, 121.2%** | 112%, 118% | 16.7 s |
+| With the fix | 97.7%, 98.1% | 87%, 91% | 23.9 s |
+
+IPv6 was tested only on a loopback socket.
+
+**Wrong guesses.** A small MTU without a tunnel was listed as uncharged, but the kernel's segment count already covered it. A tunnel was thought to be invisible.
+That is true only of one that fragments or has a larger outer MTU: its sockets look exactly like those without it.
+
+**Cost.** A link whose own MTU is below 1,500 bytes is charged for a tunnel that it does not have: 2.7% at 1,460 bytes.
+
+**Test.** `SocketGateTest`, whose IPv6 and tunnel cases were seen failing.

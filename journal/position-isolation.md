@@ -53,7 +53,7 @@ A connection carries one write at a time, so 36 connections commit about 120 gro
 With 48 connections the commits took about 1 s, and the markers then took 2 to 3 s. Most shards needed two or three rounds.
 
 None of the last three changes shows a gain beyond the spread of the runs, and nor do 48 connections, so the limit stayed at 12. **P5 is still missed here.** In every run the age was within 3 s of the time
-until all copies were current. Not tried: sending the `EndTxn` requests of all shards together, so that their markers share a request.
+until all copies were current. Not tried: sending the `EndTxn` requests of all shards together, so that their markers share a request. That cannot suffice, because the rate of commits alone exceeds 10 s from about 1,200 groups on.
 
 To see whether copying delays the import, I let it wait up to 12 s for the import instead of 2 s. Three deployments of each build ran side by side, with two returns each.
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -47,13 +48,23 @@ class RefusedConnectionIT {
                 assertThat(sendRequest(eventLoop, 0)).succeedsWithin(Duration.ofSeconds(10));
             }
 
+            List<Admin> clients = Stream.generate(() -> Admin.create(kafka.getClientProperties()))
+                    .limit(10)
+                    .toList();
+            try {
+                clients.forEach(client -> assertThat(client.describeCluster().nodes())
+                        .as("request of a new client")
+                        .succeedsWithin(Duration.ofSeconds(30)));
+            } finally {
+                clients.forEach(client -> client.close(Duration.ZERO));
+            }
+
             try (Admin client = Admin.create(kafka.getClientProperties())) {
                 AlterConfigOp raise =
                         new AlterConfigOp(new ConfigEntry("max.connections.per.ip", "5000"), AlterConfigOp.OpType.SET);
                 assertThat(client.incrementalAlterConfigs(
                                         Map.of(new ConfigResource(ConfigResource.Type.BROKER, "0"), List.of(raise)))
                                 .all())
-                        .as("request of a new client")
                         .succeedsWithin(Duration.ofSeconds(30));
             }
             waitUntil(() -> assertThat(acquireAllConnections(eventLoop)).hasSize(128));
