@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sitemirror.client.ProcessedRecordInterceptor;
 import io.sitemirror.testbed.testing.InjectsFaults;
 import io.sitemirror.testing.KnownBug;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,30 @@ class OutageFailoverIT extends NorthTopicFixture {
 
         testbed.healSite(NORTH);
         assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("source_unreachable");
+    }
+
+    @Test
+    void resetToTheTranslatedOffsetReplacesCommitsThatHaveNotArrived() throws Exception {
+        group.consumeAt(NORTH, 0, 100);
+        group.awaitPosition(EAST, 100, LAST_VALUE);
+        testbed.cutSite(NORTH);
+        topic.produceRecords(50);
+        group.consumeAt(NORTH, 100, 150);
+
+        JavaPrograms.runCommand(
+                testbed,
+                "reset-offsets",
+                "--site=" + EAST,
+                "--group=" + group.id(),
+                "--topic=" + topic.getPartition(EAST).topic(),
+                "--to-datetime=" + Instant.now(),
+                "--execute",
+                "--allow-incomplete",
+                "--allow-active");
+        testbed.healSite(NORTH);
+
+        group.awaitPosition(NORTH, 100, 149);
+        group.consumeAt(EAST, 100, 150);
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -110,13 +111,7 @@ final class ResetOffsetsCommand implements Callable<Integer> {
                 if (!allowActive && site.config().groups().isIncluded(group)) {
                     waitUntilGroupStops(site);
                 }
-                admin.alterConsumerGroupOffsets(
-                                group,
-                                offsets.entrySet().stream()
-                                        .collect(Collectors.toMap(
-                                                Map.Entry::getKey, entry -> new OffsetAndMetadata(entry.getValue()))))
-                        .all()
-                        .get();
+                commitReset(admin, offsets);
             }
             Report report = new Report(
                     execute,
@@ -134,6 +129,39 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         } catch (KafkaException e) {
             throw new IOException("Cannot read " + String.join(", ", topics) + ": " + e.getMessage(), e);
         }
+    }
+
+    /**
+     * Workers take a commit of the unchanged offset for an idle consumer's, which further commits of other sites replace.
+     * Such an offset is therefore preceded by an adjacent one.
+     */
+    private void commitReset(Admin admin, Map<TopicPartition, Long> offsets)
+            throws ExecutionException, InterruptedException {
+        Map<TopicPartition, Long> firstOffsets = new HashMap<>(offsets);
+        admin.listConsumerGroupOffsets(group)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .forEach((partition, current) -> {
+                    if (current != null) {
+                        firstOffsets.replace(
+                                partition, current.offset(), current.offset() == 0 ? 1 : current.offset() - 1);
+                    }
+                });
+        if (!firstOffsets.equals(offsets)) {
+            commitOffsets(admin, firstOffsets);
+        }
+        commitOffsets(admin, offsets);
+    }
+
+    private void commitOffsets(Admin admin, Map<TopicPartition, Long> offsets)
+            throws ExecutionException, InterruptedException {
+        admin.alterConsumerGroupOffsets(
+                        group,
+                        offsets.entrySet().stream()
+                                .collect(Collectors.toMap(
+                                        Map.Entry::getKey, entry -> new OffsetAndMetadata(entry.getValue()))))
+                .all()
+                .get();
     }
 
     /** The end of a copy stands for the time only if the origin has no earlier record that is yet to arrive. */
