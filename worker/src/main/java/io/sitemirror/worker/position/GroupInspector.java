@@ -195,6 +195,7 @@ final class GroupInspector {
                 .addAllConflictSites(conflictSites)
                 .addAllCommitSources(commitSources)
                 .addAllClampedTopics(clampedTopics)
+                .addAllUnmatchedTopics(unmatchedTopics)
                 .addAllTopicsOutsideTopology(SubscriptionInspector.listTopicsOutsideTopology(scope, group))
                 .addAllRaisedUnreadTopics(raisedUnreadTopics)
                 .addAllMissingTopics(firstMissingPartitions.keySet())

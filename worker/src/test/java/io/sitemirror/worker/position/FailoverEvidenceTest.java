@@ -257,6 +257,23 @@ class FailoverEvidenceTest extends PositionScenario {
         assertThat(runFailover(north, null).state()).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"reader-counts-changelog, STATEFUL_STREAMS", "other-counts-changelog, READY"})
+    void resetKeepsAStreamsApplicationStatefulWhileItsChangelogExists(String remainingChangelog, State expected) {
+        setExcludedTopic(north, READER + "-counts-changelog");
+        north.coordinator.commitOffset(
+                READER, north.getPartition(ORIGIN), new OffsetAndMetadata(120, Optional.of(0), "AgAAAYvP5WgA"));
+        mesh.advanceSeconds(10);
+        setExcludedTopic(north, remainingChangelog);
+
+        for (long offset : List.of(121L, 122L)) {
+            north.coordinator.resetOffset(READER, north.getPartition(ORIGIN), offset);
+            mesh.advanceSeconds(3);
+        }
+
+        assertThat(runFailover(east, null).state()).isEqualTo(expected);
+    }
+
     @Test
     void groupOfAnExcludedTopicIsActiveAtItsSource() {
         north.joinGroup(READER, List.of(ORIGIN));
@@ -298,6 +315,13 @@ class FailoverEvidenceTest extends PositionScenario {
         east.leaveGroup(READER);
         mesh.advanceSeconds(15);
         assertThat(east.hasConflict(READER, ORIGIN)).isTrue();
+    }
+
+    private void setExcludedTopic(SimulatedSite site, String topic) {
+        TopicCatalog catalog = site.catalog.get();
+        site.catalog.set(
+                new TopicCatalog(true, catalog.exportedTopics(), catalog.remoteTopics(), Map.of(topic, "excluded")));
+        mesh.advanceSeconds(1);
     }
 
     private void runReader(SimulatedSite site, long position) {

@@ -27,11 +27,14 @@ public record StreamsDetector(NavigableSet<String> internalTopics) {
     }
 
     public boolean isStatefulApplication(String group, Stream<String> commitMetadata) {
+        return hasInternalTopics(group) && commitMetadata.anyMatch(COMMIT_METADATA.asMatchPredicate());
+    }
+
+    public boolean hasInternalTopics(String group) {
         String prefix = group + "-";
         return internalTopics.tailSet(prefix, true).stream()
-                        .takeWhile(topic -> topic.startsWith(prefix))
-                        .anyMatch(topic -> mayBelongTo(topic, group))
-                && commitMetadata.anyMatch(COMMIT_METADATA.asMatchPredicate());
+                .takeWhile(topic -> topic.startsWith(prefix))
+                .anyMatch(topic -> mayBelongTo(topic, group));
     }
 
     /** A store's own name can contain hyphens, so only a generated one shows where the application ID ends. */

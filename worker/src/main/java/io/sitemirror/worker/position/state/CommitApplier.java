@@ -8,6 +8,7 @@ import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.model.VersionVector;
+import io.sitemirror.worker.position.query.StreamsDetector;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -102,10 +103,7 @@ public final class CommitApplier {
         List<String> patterns = position.group.getTopicsToSeed().contains(position.partition.topic())
                 ? position.group.getPatterns()
                 : Objects.requireNonNullElse(own, version).details().patterns();
-        boolean stateful = !commit.metadata().isEmpty()
-                && state.getScope()
-                        .streamsDetector()
-                        .isStatefulApplication(position.group.name, Stream.of(commit.metadata()));
+        boolean stateful = isStatefulApplication(position, commit);
         version = state.internVersion(
                 version.withDetails(details.withCommitFacts(patterns, foreign && resemblesReset, stateful)));
         if (position.getUnclamped() != null) {
@@ -123,6 +121,19 @@ public final class CommitApplier {
         }
         state.setCommittedOffset(position, commit.offset(), commit.metadata(), false);
         state.activeSites.recordLocalCommit(position);
+    }
+
+    /** A reset has no metadata, and leaves an application stateful for as long as its internal topics exist. */
+    private boolean isStatefulApplication(PositionState position, GroupRecord.OffsetCommit commit) {
+        StreamsDetector detector = state.getScope().streamsDetector();
+        if (!commit.metadata().isEmpty()) {
+            return detector.isStatefulApplication(position.group.name, Stream.of(commit.metadata()));
+        }
+        return commit.leaderEpoch() < 0
+                && !position.isSubscribed()
+                && position.getVersions().stream()
+                        .anyMatch(version -> version.details().statefulStreams())
+                && detector.hasInternalTopics(position.group.name);
     }
 
     /**
