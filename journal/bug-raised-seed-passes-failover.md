@@ -15,5 +15,7 @@ That time is stored with the group's positions. A raised seed is `would skip` un
 
 **Tests.** `FailoverEvidenceTest.raisedSeed*`. On a testbed, a librdkafka group was refused, and passed after another run at its source.
 
+Simulation seeds 37361 and 89477 still failed, because nothing refreshed the cached log start of an unread topic. Each query now does; see `PositionSimulationTest.failoverSeesARecentDeletionInAnUnreadTopic`.
+
 **Cost and limits.** A group that stopped before it could discover the topic, or before the upgrade, is refused even if its pattern does not match.
 A client that refreshes its pattern less often than every 5 minutes can still pass. With a dark source the state is unchanged, and the skips are unknown.

@@ -211,6 +211,8 @@ final class GroupInspector {
                 && scope.includesPartition(position.partition)
                 && resolveLookup(
                         Optional.ofNullable(offsets.toLocal(position.partition, seed.position()))
+                                // This also refreshes the cached log start, on which the translation depends.
+                                .filter(local -> offsets.findLogStart(position.partition) >= 0)
                                 .map(local -> local.kind() == LocalPosition.Kind.RAISED),
                         summary);
     }

@@ -51,6 +51,13 @@ public class PositionSimulationTest {
         }
     }
 
+    /** Retention passes the seed of a new topic just before {@code failover} starts. */
+    @Test
+    void failoverSeesARecentDeletionInAnUnreadTopic() {
+        assertThat(new PositionSimulation(37_361).runEpisodes().violations).isEmpty();
+        assertThat(new PositionSimulation(89_477).runEpisodes().violations).isEmpty();
+    }
+
     @Test
     void detectsTranslationsPastTheirCheckpoints() {
         PositionSimulation simulation = new PositionSimulation(0);
