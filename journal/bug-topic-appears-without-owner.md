@@ -15,6 +15,8 @@ Such a topic has no known creation time. Using the takeover's time would discard
 
 **Cost.** One record of about 9 bytes per topic in each shard, at most every 10 s while topics change. Former releases ignore it. With over 50,000 topics it is not stored.
 
+Seed 14310 had a second cause: a new origin was found only through an existing topic of the group, and that copy had been deleted. The test is `seedsANewOriginWhileTheCopyThatTheGroupReadsIsMissing`.
+
 ## A topic that appears before the group's first commit
 
 It was new only while the group could get no seeds, and `failover` then exited with 0 (seed 78320). A group's first seeding now covers the topics since its start.

@@ -208,6 +208,19 @@ class SeedingTest extends PositionScenario {
     }
 
     @Test
+    void seedsANewOriginWhileTheCopyThatTheGroupReadsIsMissing() {
+        TopicCatalog catalog = east.catalog.get();
+        east.catalog.set(new TopicCatalog(true, Map.of(), Map.of(), Map.of()));
+        mesh.isolateSite(east);
+        mesh.advanceSeconds(2);
+
+        east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), Map.of(), Map.of()));
+        mesh.advanceSeconds(3);
+
+        assertThat(east.fetchPosition(GROUP, "east")).isZero();
+    }
+
+    @Test
     void seedsAPartitionThatIsAddedToASeededTopic() {
         TopicCatalog catalog = east.catalog.get();
         east.catalog.set(new TopicCatalog(true, Map.of(), catalog.remoteTopics(), Map.of()));

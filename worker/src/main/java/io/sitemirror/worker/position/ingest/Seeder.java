@@ -231,6 +231,16 @@ final class Seeder {
                     .filter(other -> unread.size() == 1 || previousPartitionCounts.getOrDefault(other, -1) == 0)
                     .forEach(other -> topics.put(other, readHere ? Reason.NAMESAKE : Reason.INFERRED));
         }
+        List<String> missingTopics = commitCounts.keySet().stream()
+                .filter(name -> !scope.topics().containsKey(name))
+                .toList();
+        previousPartitionCounts.forEach((name, previousCount) -> {
+            if (previousCount == 0
+                    && !missingTopics.isEmpty()
+                    && scope.listPossibleNamesakes(name).stream().anyMatch(missingTopics::contains)) {
+                topics.putIfAbsent(name, Reason.INFERRED);
+            }
+        });
         for (String pattern : patterns) {
             // The broker resolves a member's new pattern up to 10 s late.
             boolean subscribed = !group.getSubscribedTopics().isEmpty()
