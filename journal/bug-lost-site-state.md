@@ -17,6 +17,9 @@ and takes the lineage of the checkpoint that translates to exactly its offset. T
 A rewind on such a translation was still exported before the first import, without a start ID and with only its own run. The other sites took that for an independent start (seeds 87552, 44406 and 63832 at 59b552db).
 Its version now has a run counter of 1 for every site, which relates it to all of them and supersedes none. The test is `rewindOfATranslationIsNoConflictAfterTheLossOfTheState`.
 
+A replayed rewind was forgotten if a replayed translation followed it, so the site returned to its older stored checkpoint until the first import (seed 24437 at fbbdec39). That now counts as a lost rewind checkpoint.
+The test is `ownRewindThatAnotherSiteContinuedSurvivesTheLossOfTheStatesTail`.
+
 | Rejected on paper | Reason |
 |---|---|
 | Withhold exports until all sites have returned theirs | A first start looks the same, and two starting sites would wait for each other. It misses a restore, whose state is consistent. |

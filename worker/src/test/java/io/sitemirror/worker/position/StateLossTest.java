@@ -156,6 +156,25 @@ class StateLossTest extends CommitScenario {
     }
 
     @Test
+    void ownRewindThatAnotherSiteContinuedSurvivesTheLossOfTheStatesTail() {
+        Backup backup = commitAndBackUp(north, 500);
+        commitAndWait(north, 20);
+        commitAndWait(east, 30);
+        mesh.advanceSeconds(10);
+
+        mesh.isolateSite(north);
+        north.killWorkers();
+        north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(backup.stateEndOffset());
+        restartWorkers(north);
+        assertPositions(30, 30, 30);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+        commitAndWait(east, 40);
+        assertPositions(40, 40, 40);
+    }
+
+    @Test
     void translatedRewindIsRecognizedAfterATakeoverHasAppendedMarkers() {
         east.setEndOffset(ORIGIN, 20);
         commitAndWait(north, 20);

@@ -366,7 +366,15 @@ public final class ShardState {
         Checkpoint local = position.hasOwnCommit() && !position.isBehindOwnCheckpoint(scope.site())
                 ? position.findCheckpoint(scope.site())
                 : null;
-        position.prepareTranslation(replayed, unstoredRewind);
+        PositionState.LocalCommit replaced = replayed ? position.getUnconvertedCommit() : null;
+        boolean replacesUnstoredRewind = replaced != null
+                && replaced.version().isRewind()
+                && position.getCheckpoints().stream()
+                        .noneMatch(checkpoint -> checkpoint
+                                .version()
+                                .lineage()
+                                .includes(replaced.version().lineage()));
+        position.prepareTranslation(replayed, unstoredRewind || replacesUnstoredRewind);
         if (unstoredRewind) {
             position.setClampedEndOffset(0);
             setUnclamped(position, null);
