@@ -2,7 +2,10 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -254,6 +257,50 @@ class GroupDeletionTest extends CommitScenario {
 
         assertThat(north.fetchPosition(GROUP, "east")).isEqualTo(-1);
         assertThat(harbor.fetchPosition(GROUP, "east")).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1000", "false, 20", "true, 1000", "true, 20"})
+    void lastPositionInADeletedTopicReachesASiteThatWasCutOff(boolean ranAtEast, long position) {
+        if (ranAtEast) {
+            runConsumer(east, ORIGIN, 200);
+        }
+        mesh.isolateSite(harbor);
+        harbor.killWorkers();
+        runConsumer(north, ORIGIN, position);
+
+        deleteTopicAtNorth();
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+
+        assertPositions(-1, position, position);
+    }
+
+    @Test
+    void lastPositionInATopicThatWasExcludedBeforeItsDeletionIsNotExported() {
+        mesh.isolateSite(harbor);
+        harbor.killWorkers();
+        runConsumer(north, ORIGIN, 900);
+        mesh.config.set(TestConfigs.createThreeSites("topics: {exclude: [orders]}"));
+
+        deleteTopicAtNorth();
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+
+        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(100);
+    }
+
+    private void deleteTopicAtNorth() {
+        north.coordinator.commitOffset(GROUP, north.getPartition(ORIGIN), null);
+        north.catalog.set(new TopicCatalog(true, Map.of(), north.catalog.get().remoteTopics(), Map.of()));
+        for (SimulatedSite site : List.of(east, harbor)) {
+            Map<String, RemoteTopic> copies = new HashMap<>(site.catalog.get().remoteTopics());
+            copies.compute(
+                    "north.orders",
+                    (name, copy) -> new RemoteTopic(copy.origin(), name, copy.topicId(), 1, 1 << 20, false));
+            site.catalog.set(new TopicCatalog(true, site.catalog.get().exportedTopics(), copies, Map.of()));
+        }
+        mesh.advanceSeconds(5);
     }
 
     private void commitTwoPartitions(String origin) {

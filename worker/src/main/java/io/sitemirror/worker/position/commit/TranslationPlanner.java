@@ -294,7 +294,10 @@ public final class TranslationPlanner {
                 && Objects.requireNonNullElse(position.getLineage(), Lineage.ROOT)
                         .includes(write.lineage());
         // The deleted run may have been a trial beside the real group.
-        boolean followsDeletion = retired && advance != 0 && position.lacksRewind(write.lineage());
+        boolean followsDeletion = retired
+                && advance != 0
+                && position.lacksRewind(write.lineage())
+                && !write.checkpoint().version().details().topicDeleted();
         if (isOwnCommit(position, source)) {
             state.setLineage(position, write.lineage());
             summary.setState(position, TranslationState.LOCAL, source, merge);

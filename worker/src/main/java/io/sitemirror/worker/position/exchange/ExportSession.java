@@ -8,6 +8,7 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
@@ -229,6 +230,14 @@ public final class ExportSession implements ConnectionHandler {
             PositionState position = positions.next();
             Checkpoint checkpoint = position.findCheckpoint(scope.site());
             OriginPartition origin = scope.findExportedOrigin(position.partition, connection.getPeerSite());
+            if (checkpoint != null
+                    && checkpoint.version().kind() == CheckpointVersion.Kind.RETIRED
+                    && scope.isDeletedOrigin(position.partition.topic(), connection.getPeerSite())) {
+                origin = new OriginPartition(scope.site(), position.partition.topic(), position.partition.partition());
+                CheckpointVersion version = checkpoint.version();
+                checkpoint = checkpoint.withVersion(
+                        version.withDetails(version.details().withDeletedTopic()));
+            }
             if (origin == null || !position.group.included) {
                 continue;
             }

@@ -59,6 +59,7 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
             }
         }
         if (version.kind() == CheckpointVersion.Kind.RETIRED
+                && !version.details().topicDeleted()
                 && previous.isAtOrAfter(this)
                 && position.offset() < previous.position.offset()) {
             // The offsets of an old backup expire as soon as it is restored.

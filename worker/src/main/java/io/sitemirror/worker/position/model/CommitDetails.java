@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param staleEpoch see {@link ConvertedCommit}; only the committing site uses it
  * @param foreign whether another replicator has probably made the commit, so that any site's own commit is better
  * @param statefulStreams whether the committing site has state topics of the group, which other sites may not see
+ * @param topicDeleted whether the checkpoint is retired, and its origin has deleted the topic
  */
 public record CommitDetails(
         @Nullable List<String> patterns,
@@ -24,20 +25,25 @@ public record CommitDetails(
         @Nullable List<OriginGap> gaps,
         int staleEpoch,
         boolean foreign,
-        boolean statefulStreams) {
+        boolean statefulStreams,
+        boolean topicDeleted) {
     public static final CommitDetails UNKNOWN = new CommitDetails(null, true, null);
 
     public CommitDetails(@Nullable List<String> patterns, boolean exact, @Nullable List<OriginGap> gaps) {
-        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, false);
+        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, false, false);
     }
 
     public CommitDetails withConversion(ConvertedCommit converted) {
         return new CommitDetails(
-                patterns, converted.exact(), converted.gaps(), converted.staleEpoch(), foreign, statefulStreams);
+                patterns, converted.exact(), converted.gaps(), converted.staleEpoch(), foreign, statefulStreams, false);
     }
 
     public CommitDetails withCommitFacts(@Nullable List<String> newPatterns, boolean isForeign, boolean isStateful) {
-        return new CommitDetails(newPatterns, exact, gaps, staleEpoch, isForeign, isStateful);
+        return new CommitDetails(newPatterns, exact, gaps, staleEpoch, isForeign, isStateful, false);
+    }
+
+    public CommitDetails withDeletedTopic() {
+        return new CommitDetails(patterns, exact, gaps, staleEpoch, foreign, statefulStreams, true);
     }
 
     static CommitDetails fromProto(CheckpointGeneration message) {
@@ -51,11 +57,12 @@ public record CommitDetails(
                         : null,
                 message.hasStaleEpoch() ? message.getStaleEpoch() : OriginPosition.UNKNOWN_EPOCH,
                 message.getForeign(),
-                message.getStatefulStreams());
+                message.getStatefulStreams(),
+                message.getTopicDeleted());
     }
 
     void writeTo(CheckpointGeneration.Builder message) {
-        message.setStatefulStreams(statefulStreams);
+        message.setStatefulStreams(statefulStreams).setTopicDeleted(topicDeleted);
         message.setInexact(!exact).setForeign(foreign);
         if (staleEpoch >= 0) {
             message.setStaleEpoch(staleEpoch);

@@ -98,7 +98,7 @@ public record MergeResult(List<CheckpointVersion> winners, List<String> particip
 
     /**
      * Returns the winning commit among {@code checkpoints} by origin offsets, or null in a conflict or if there is none. Of
-     * two that have no order, it returns the first.
+     * two that have no order, it returns that of the later run, or else the first.
      */
     public @Nullable Checkpoint findCurrentCommit(List<Checkpoint> checkpoints) {
         if (isIndependent() || getKind() != CheckpointVersion.Kind.COMMIT) {
@@ -111,10 +111,15 @@ public record MergeResult(List<CheckpointVersion> winners, List<String> particip
                             .lineage()
                             .rewinds()
                             .equals(second.version().lineage().rewinds());
-                    boolean preferred = sameRewinds ? second.isAtOrAfter(first) : first.isAtOrAfter(second);
+                    boolean preferred = sameRewinds ? isFurther(second, first) : first.isAtOrAfter(second);
                     return preferred ? second : first;
                 })
                 .orElse(null);
+    }
+
+    private static boolean isFurther(Checkpoint checkpoint, Checkpoint other) {
+        return checkpoint.isAtOrAfter(other)
+                || (!other.isAtOrAfter(checkpoint) && checkpoint.version().continuesRun(other.version()));
     }
 
     private static int getRank(CheckpointVersion version) {

@@ -33,7 +33,8 @@ public record MirrorScope(
         Map<String, Topic> topics,
         Set<String> unadoptedCopies,
         Set<String> excludedTopics,
-        StreamsDetector streamsDetector) {
+        StreamsDetector streamsDetector,
+        MirrorConfig config) {
     /** A local topic. Positions in it are sent only to the sites in {@code targets}. */
     public record Topic(
             String originSite,
@@ -84,7 +85,8 @@ public record MirrorScope(
                 topics,
                 unadoptedCopies,
                 catalog.excludedTopics().keySet(),
-                new StreamsDetector(catalog));
+                new StreamsDetector(catalog),
+                config);
     }
 
     /** Returns the local names of the topics that were added, changed or removed since {@code previous}. */
@@ -126,6 +128,15 @@ public record MirrorScope(
                 : new OriginPartition(topic.originSite(), topic.originName(), partition.partition());
     }
 
+    /** Returns whether {@code name} is that of a deleted topic of this site, of which {@code target} may hold a copy. */
+    public boolean isDeletedOrigin(String name, String target) {
+        return !topics.containsKey(name)
+                && !excludedTopics.contains(name)
+                && !isCopyName(name)
+                && config.topics().isIncluded(name)
+                && config.hasFlow(site, target, name);
+    }
+
     /** Returns whether {@code target} may learn of {@code group}. The topics of a share group are unknown. */
     public boolean exportsGroup(GroupState group, String target) {
         Stream<String> names = group.isShareGroup()
@@ -147,6 +158,13 @@ public record MirrorScope(
 
     /** Returns the local names of the topics of all origins that have the origin name of {@code localName}. */
     public List<String> findNamesakes(String localName) {
+        return listPossibleNamesakes(localName).stream()
+                .filter(topics::containsKey)
+                .toList();
+    }
+
+    /** Like {@link #findNamesakes}, including the topics that this site lacks. */
+    public List<String> listPossibleNamesakes(String localName) {
         Topic topic = topics.get(localName);
         return topic == null
                 ? List.of()
@@ -154,7 +172,6 @@ public record MirrorScope(
                         .map(origin -> new OriginPartition(origin, topic.originName(), 0)
                                 .toLocalPartition(site)
                                 .topic())
-                        .filter(topics::containsKey)
                         .toList();
     }
 
