@@ -19,3 +19,6 @@ or a timed-out wait; 50,000 seeds passed with it.
 
 **Open.** A power loss that removes the snapshot and keeps the later records leaves no local trace of the gap.
 `OpenTranslationBugTest.divergenceSurvivesAPowerLossOfTheSyncs` is expected to fail.
+
+**Failed attempt.** A replay started a segment wherever a header had both a later leader epoch and an offset jump. That test then stopped at the segment's start, offset 1 instead of 5, and a correct map
+got a false gap. Any clean election next to a transaction marker would do the same. Without its exemption, `TranslationSimulationTest` still skipped a record in seed 950 of 1,000.

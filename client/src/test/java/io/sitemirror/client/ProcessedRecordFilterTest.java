@@ -2,6 +2,7 @@ package io.sitemirror.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +119,27 @@ class ProcessedRecordFilterTest {
         log.headMap(20L).clear();
 
         assertThat(countDropped(20, 100)).isZero();
+    }
+
+    @Test
+    void dropsAfterResumingAtTheFirstRecordOfTheLog() {
+        log.headMap(20L).clear();
+
+        expectRepeatedBacklog(countDropped(20, 100));
+    }
+
+    @Test
+    void dropsAfterARebalanceReturnsToTheCommit() {
+        assertThat(countDropped(20, 50)).isEqualTo(30);
+
+        expectRepeatedBacklog(countDropped(20, 100));
+    }
+
+    private static void expectRepeatedBacklog(int droppedCount) {
+        KnownBug.expectFailure(
+                "interceptor-resume-as-seek",
+                "but was: 0",
+                () -> assertThat(droppedCount).isEqualTo(60));
     }
 
     @Test
