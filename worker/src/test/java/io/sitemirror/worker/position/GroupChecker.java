@@ -181,6 +181,10 @@ final class GroupChecker {
                 log.toIndex(offset),
                 group.fetchOffset(site, partition));
         getHistory(partition).addStart(log.toIndex(offset));
+        if (group.fetchOffset(site, partition) >= 0
+                && log.toIndex(group.fetchOffset(site, partition)) <= log.getStartIndex()) {
+            getHistory(partition).addStartAtLogStart(site.name, log.getStartIndex());
+        }
         if (offset != group.fetchOffset(site, partition)) {
             // The consumer started before its first offset was due, or retention has deleted its records.
             getHistory(partition).completeRecords(0, log.toIndex(offset));

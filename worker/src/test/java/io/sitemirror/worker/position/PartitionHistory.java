@@ -45,6 +45,10 @@ final class PartitionHistory {
 
     private final List<Rewind> rewinds = new ArrayList<>();
     private final Map<String, SiteHistory> sites = new HashMap<>();
+
+    /** By site, the records that a raised start has passed. */
+    private final Map<String, BitSet> passedRecords = new HashMap<>();
+
     private int processedEnd;
     private int maxCommit;
     private String lastCommitSite = "";
@@ -69,6 +73,15 @@ final class PartitionHistory {
     void addRaisedStart(int position) {
         maxCommit = Math.max(maxCommit, position);
         completeRecords(0, position);
+    }
+
+    /** Records that a consumer starts at {@code position}, which is the log start at {@code site}. */
+    void addStartAtLogStart(String site, int position) {
+        if (hasCommitOutside(site)) {
+            passedRecords
+                    .computeIfAbsent(site, unused -> new BitSet())
+                    .set(Math.min(getLowerBound(site), position), position);
+        }
     }
 
     void addStart(int position) {
@@ -112,9 +125,13 @@ final class PartitionHistory {
             lastCommitSite = site;
             lastVersionChangeNanos = timeNanos;
         }
-        rewinds.forEach(rewind -> rewind.minPosition = Math.min(rewind.minPosition, position));
         SiteHistory history = getSite(site);
-        Commit commit = new Commit(timeNanos, position, (BitSet) history.dueRewinds.clone());
+        // P4 keeps the other sites before a record that the group has passed without processing it.
+        int firstPassed =
+                passedRecords.containsKey(site) ? passedRecords.get(site).nextSetBit(getLowerBound(site)) : -1;
+        int duePosition = firstPassed < 0 ? position : Math.min(position, firstPassed);
+        rewinds.forEach(rewind -> rewind.minPosition = Math.min(rewind.minPosition, duePosition));
+        Commit commit = new Commit(timeNanos, duePosition, (BitSet) history.dueRewinds.clone());
         history.commits.add(commit);
         history.addDueCommit(commit);
     }

@@ -64,6 +64,11 @@ final class TranslationSelector {
                 }
             }
         }
+        if (candidates.size() > 1 && takesFurthest(merge)) {
+            // The planner takes the last one for the source, and translates none if that is the local commit.
+            candidates.sort(
+                    Comparator.comparing(checkpoint -> !checkpoint.getSite().equals(site)));
+        }
         return candidates;
     }
 

@@ -127,21 +127,31 @@ public final class CommitConverter {
             }
         }
         Checkpoint own = position.findCheckpoint(state.getScope().site());
-        return commit.version().kind() == CheckpointVersion.Kind.SEED
-                ? offsets.convertCommit(partition, offset, commit.leaderEpoch(), commit.timestampMs())
-                : offsets.convertCommit(
-                        partition,
-                        offset,
-                        commit.leaderEpoch(),
-                        commit.timestampMs(),
-                        own == null
-                                ? OriginPosition.UNKNOWN_EPOCH
-                                : own.version().details().staleEpoch(),
-                        () -> listPreviousCommits(position));
+        if (commit.version().kind() == CheckpointVersion.Kind.SEED) {
+            return offsets.convertCommit(partition, offset, commit.leaderEpoch(), commit.timestampMs());
+        }
+        ConvertedCommit converted = offsets.convertCommit(
+                partition,
+                offset,
+                commit.leaderEpoch(),
+                commit.timestampMs(),
+                own == null
+                        ? OriginPosition.UNKNOWN_EPOCH
+                        : own.version().details().staleEpoch(),
+                () -> listPreviousCheckpoints(position).stream()
+                        .map(Checkpoint::toConvertedCommit)
+                        .toList());
+        if (converted == null
+                || position.getCheckpoints().stream().noneMatch(other -> RaisedStartGaps.mayCauseGap(other, own))) {
+            return converted;
+        }
+        List<Checkpoint> previous = listPreviousCheckpoints(position);
+        return new RaisedStartGaps(offsets, partition, previous, previous.contains(own) ? own : null)
+                .addGaps(converted, offset);
     }
 
     /** Returns the checkpoints that were current before the unconverted commit, except seeds in the current topic. */
-    private List<ConvertedCommit> listPreviousCommits(PositionState position) {
+    private List<Checkpoint> listPreviousCheckpoints(PositionState position) {
         List<Checkpoint> checkpoints = position.getCheckpoints();
         Uuid topicId = getOriginId(position.partition);
         checkpoints.removeIf(checkpoint -> checkpoint.version().kind() == CheckpointVersion.Kind.SEED
@@ -149,10 +159,8 @@ public final class CommitConverter {
         List<CheckpointVersion> current = MergeResult.of(
                         checkpoints.stream().map(Checkpoint::version).toList(), null)
                 .getCandidates(state.getScope().site());
-        return checkpoints.stream()
-                .filter(checkpoint -> current.contains(checkpoint.version()))
-                .map(Checkpoint::toConvertedCommit)
-                .toList();
+        checkpoints.removeIf(checkpoint -> !current.contains(checkpoint.version()));
+        return checkpoints;
     }
 
     /** While the log start is unknown, offset 0 is converted, which passes no record either. */

@@ -1,0 +1,20 @@
+# A start on a raised position made the other sites skip records
+
+**Found by** an independent test of the core.
+
+**Symptom.** A group at record 100 moved to a copy whose shorter retention had deleted records 0 to 499, and committed there. The origin and the third site passed the 400 unread
+records that they held, and the failback exited with 0. A move to an origin that had deleted them did the same.
+
+**Cause.** Gaps described only what a copy never got, not what the local log had deleted.
+
+**Fix.** `RaisedStartGaps` adds a gap to the first commit after a move if the other site's checkpoint translates as raised. Later commits inherit it until the group has read the records elsewhere.
+It needs no stored field, so a successor that replays the commit derives the gap too.
+
+The test then showed an older bug. A checkpoint with a gap does not displace the local one, and `TranslationPlanner` kept a former local commit as `local` without
+translating the other. `failover` was then `ready` with 0 repeats. `TranslationSelector` now lists the local one first, so that both are compared.
+
+**Tests.** `RaisedStartTest`. The oracle of `PositionSimulationTest` required the skip in 20 of 1,000 seeds; its lower bound now stops at the first record that a raised start passed.
+
+**Cost.** After a failback, the group repeats what it read at the target, and `failover` reports `diverged`. That also happens if retention deletes records between a consumer's first fetch and its first commit.
+
+**Open.** Records that are deleted between two commits at one site get no gap, because the consumer may have read them.

@@ -1,0 +1,120 @@
+package io.sitemirror.worker.position.ingest;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.CommitDetails;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds to a commit the unread records that the local log had deleted when the group moved here. Other sites may hold them.
+ *
+ * @param previous the checkpoints that were current before the commit
+ * @param own the local one among them
+ */
+record RaisedStartGaps(
+        OffsetTranslator offsets,
+        TopicPartition partition,
+        List<Checkpoint> previous,
+        @Nullable Checkpoint own) {
+    private static final long PENDING = -1;
+
+    /** Returns false if {@code checkpoint} cannot cause a gap in the commit that follows {@code own}. */
+    static boolean mayCauseGap(Checkpoint checkpoint, @Nullable Checkpoint own) {
+        List<OriginGap> gaps = checkpoint.version().details().gaps();
+        boolean sameLineage = own != null
+                && own.version().lineage().includes(checkpoint.version().lineage());
+        return (gaps != null && !gaps.isEmpty()) || isStartOfRun(checkpoint, sameLineage ? own : null);
+    }
+
+    /** Returns {@code commit}, which is that of the local {@code offset}, with its gaps; or null while a lookup is pending. */
+    @Nullable
+    ConvertedCommit addGaps(ConvertedCommit commit, long offset) {
+        List<OriginGap> candidates = new ArrayList<>();
+        for (Checkpoint checkpoint : previous) {
+            candidates.addAll(getGaps(checkpoint.toConvertedCommit()));
+            OriginPosition start = checkpoint.position();
+            if (isStartOfRun(checkpoint, own) && new OriginGap(start, commit.position()).isRetentionLoss()) {
+                long endOffset = findRaisedOriginOffset(start, offset);
+                if (endOffset == PENDING) {
+                    return null;
+                }
+                candidates.add(createLoss(start, endOffset));
+            }
+        }
+        ConvertedCommit result = commit;
+        for (OriginGap candidate : candidates) {
+            OriginGap loss = findUnreadPart(candidate);
+            if (loss == null) {
+                continue;
+            }
+            ConvertedCommit extended = new ConvertedCommit(commit.position(), commit.exact(), getGaps(result))
+                    .addPassedLosses(List.of(loss));
+            if (getGaps(extended).size() > getGaps(result).size()) {
+                LocalPosition start = offsets.toLocal(partition, loss.start());
+                if (start == null) {
+                    return null;
+                }
+                if (start.kind() == LocalPosition.Kind.RAISED) {
+                    result = extended.withStaleEpoch(commit.staleEpoch());
+                }
+            }
+        }
+        return result;
+    }
+
+    /** Between two local commits, a consumer may have read the deleted records. */
+    private static boolean isStartOfRun(Checkpoint checkpoint, @Nullable Checkpoint own) {
+        CommitDetails details = checkpoint.version().details();
+        return (own == null || !own.isAtOrAfter(checkpoint))
+                && checkpoint.version().kind() == CheckpointVersion.Kind.COMMIT
+                && details.exact()
+                && !details.foreign();
+    }
+
+    /** Returns the origin offset at which the local log continues from {@code start}, or {@link #PENDING}. */
+    private long findRaisedOriginOffset(OriginPosition start, long committedOffset) {
+        LocalPosition local = offsets.toLocal(partition, start);
+        if (local == null || local.kind() != LocalPosition.Kind.RAISED) {
+            return local == null ? PENDING : start.offset();
+        }
+        // The offset map may lack the deleted record before the log start, but the first retained one has its header.
+        OriginPosition before = offsets.toOrigin(partition, local.offset(), OriginPosition.UNKNOWN_EPOCH);
+        OriginPosition after = offsets.toOrigin(
+                partition, Math.min(committedOffset, local.offset() + 1), OriginPosition.UNKNOWN_EPOCH);
+        return before == null || after == null
+                ? PENDING
+                : Math.min(after.offset(), Math.max(before.offset(), after.offset() - 1));
+    }
+
+    /** Returns the part of {@code gap} that the group has read at no site, or null if that is no retention loss. */
+    private @Nullable OriginGap findUnreadPart(OriginGap gap) {
+        OriginGap result = gap;
+        for (Checkpoint checkpoint : previous) {
+            OriginGap unread = checkpoint.toConvertedCommit().findUnreadRange(result.end());
+            if (unread == null || !result.isRetentionLoss()) {
+                return null;
+            }
+            result = createLoss(
+                    unread.start().offset() > result.start().offset() ? unread.start() : result.start(),
+                    unread.end().offset());
+        }
+        return result.isRetentionLoss() ? result : null;
+    }
+
+    private static OriginGap createLoss(OriginPosition start, long endOffset) {
+        return new OriginGap(start, new OriginPosition(start.topicId(), OriginPosition.UNKNOWN_EPOCH, endOffset));
+    }
+
+    private static List<OriginGap> getGaps(ConvertedCommit commit) {
+        return Objects.requireNonNullElse(commit.gaps(), List.of());
+    }
+}
