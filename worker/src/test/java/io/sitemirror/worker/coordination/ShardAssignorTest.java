@@ -2,6 +2,7 @@ package io.sitemirror.worker.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.ShardAssignor.Member;
 import java.util.ArrayList;
@@ -113,6 +114,23 @@ class ShardAssignorTest {
                                 !assignment.positionOwners().get(shard).isLegacy())
                         .isSorted());
         assertBalanced(workers, assignments.get(assignments.size() - 1).positionOwners());
+    }
+
+    @Test
+    void failureOfTheOnlyUpgradedWorkerReturnsNoPositionShardToALegacyWorker() {
+        WorkerInfo legacy = createWorkers(1).get(0);
+        WorkerInfo upgraded = WorkerInfo.create(new HostPort("127.0.0.1", 7500), 0);
+        SiteAssignment before = assignShards(IDENTITY, List.of(legacy, upgraded), null);
+        int shard = before.positionOwners().indexOf(upgraded);
+
+        SiteAssignment after = assignShards(IDENTITY, List.of(legacy), before);
+
+        KnownBug.expectFailure(
+                "shard-returns-to-first-release",
+                "new owner",
+                () -> assertThat(after.positionOwners().get(shard))
+                        .as("new owner")
+                        .isNotEqualTo(legacy));
     }
 
     @Test

@@ -189,6 +189,38 @@ class OpenPositionBugsTest extends CommitScenario {
         expectPosition("deletion-undone", harbor, -1, 200);
     }
 
+    @Test
+    void newTopicIsSeededForAPatternThatWasCompactedBeforeAnyWorkerReadIt() {
+        north.killWorkers();
+        SimulatedGroupMembers.Member member = new SimulatedGroupMembers.Member("other", "member", ".*orders");
+        north.coordinator.members.subscribe(member, List.of("orders"));
+        north.commitPosition("other", ORIGIN, 5);
+        north.coordinator.members.removeMember(member);
+        north.coordinator.compactLog("other");
+
+        north.restoreWorkers();
+        mesh.advanceSeconds(15);
+
+        expectOffset("unrelated-new-topic", east, "other", east.getPartition("east"));
+    }
+
+    @Test
+    void rewindReachesASiteAtWhichTheGroupHadStartedWithoutAnOffset() {
+        mesh.isolateSite(north);
+        north.commitPosition("other", ORIGIN, 500);
+        east.commitPosition("other", ORIGIN, 900);
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+
+        east.commitPosition("other", ORIGIN, 20);
+        mesh.advanceSeconds(15);
+
+        expectFailure(
+                AMBIGUOUS,
+                "but was: 500L",
+                () -> assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(20));
+    }
+
     private static void expectOffset(String slug, SimulatedSite site, String group, TopicPartition partition) {
         expectFailure(
                 slug,

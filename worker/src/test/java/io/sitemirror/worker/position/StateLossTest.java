@@ -316,6 +316,22 @@ class StateLossTest extends CommitScenario {
                 () -> assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(20));
     }
 
+    @Test
+    void compactedCommitOfAFormerSiteIsNoConflictAfterTheLossOfTheState() {
+        east.killWorkers();
+        east.commitPosition(GROUP, ORIGIN, 140);
+        east.commitPosition(GROUP, ORIGIN, 150);
+        commitAndWait(north, 900);
+
+        deleteState(east, true);
+        mesh.advanceSeconds(15);
+
+        KnownBug.expectFailure(
+                "lost-site-state",
+                "position_conflict",
+                () -> assertThat(harbor.getProblemKinds()).isEmpty());
+    }
+
     private Backup commitAndBackUp(SimulatedSite site, long offset) {
         commitAndWait(site, offset);
         mesh.advanceSeconds(12);
