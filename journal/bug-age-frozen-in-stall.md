@@ -9,6 +9,6 @@
 
 **Test.** `CheckpointAgeStatusTest`, `StalledSinkStatusTest`
 
-The simulation's oracle no longer adds 100 ms to a reported age. With both additions seed 475 passed, so its age is too low by less than that; the cause is not traced.
+The simulation's oracle no longer adds 100 ms to a reported age. With both additions seed 475 passed, which hid [another bug](bug-age-behind-pending-rewind.md).
 
 **Remaining.** The position simulation has no `ProgressTracker`, so it still sees the age of a shard that cannot load start at its takeover.

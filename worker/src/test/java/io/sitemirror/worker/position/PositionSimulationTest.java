@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Runs {@link PositionSimulation} for the seeds that {@link Seeds} selects. */
 public class PositionSimulationTest {
     /** By seed, the open defects that journal/position-simulation.md lists. {@link #main} exempts none. */
-    private static final Map<Long, Set<Oracle>> KNOWN_VIOLATIONS =
-            Map.of(111L, Set.of(Oracle.REPORTED_AGE), 475L, Set.of(Oracle.REPORTED_AGE));
+    private static final Map<Long, Set<Oracle>> KNOWN_VIOLATIONS = Map.of(111L, Set.of(Oracle.REPORTED_AGE));
 
     /** Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed and the count. */
     public static void main(String[] arguments) {

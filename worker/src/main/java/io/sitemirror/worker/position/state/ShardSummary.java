@@ -150,8 +150,9 @@ public final class ShardSummary {
         // A rejection concerns one group, so it is a problem and does not raise the age of all.
         if (state == TranslationState.PENDING) {
             // Until the lookups complete, the checkpoint of any site may turn out to be the current one.
+            // A commit that a pending rewind supersedes is not reflected yet either.
             holdAge(position, source);
-            position.mergeVersions().winners().stream()
+            position.getVersions().stream()
                     .filter(version -> !version.passive())
                     .forEach(version -> holdAge(position, version.site()));
         } else if (previous == TranslationState.PENDING) {
