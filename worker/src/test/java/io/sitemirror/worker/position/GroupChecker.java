@@ -27,8 +27,8 @@ final class GroupChecker {
     /** By log, the time up to which its records must be reflected in the group's offset. */
     private final Map<NumberedLog, Long> dueRecordsNanos = new HashMap<>();
 
-    /** By site and origin topic name, when the group first had an offset. */
-    private final Map<CopyingSite, Map<String, Long>> firstOffsetNanos = new HashMap<>();
+    /** By site, when the group first had an offset. */
+    private final Map<CopyingSite, Long> firstOffsetNanos = new HashMap<>();
 
     private final Map<NumberedLog, Long> expiryNanos = new HashMap<>();
 
@@ -133,7 +133,7 @@ final class GroupChecker {
     /** Records that a copy is about to be deleted. A commit that no worker has converted by then has no meaning. */
     void recordDeletion(CopyingSite site, OriginPartition partition) {
         long nowNanos = mesh.simulation.getNanoTime();
-        long lastFaultNanos = Math.max(getLastFaultNanos(site, partition), faults.getLastWorkerChangeNanos(site));
+        long lastFaultNanos = getLastFaultNanos(site, partition);
         getHistory(partition)
                 .discardCommitsAfter(
                         site.name, nowNanos - lastFaultNanos < MAX_AGE_NANOS ? 0 : nowNanos - MAX_UNAFFECTED_AGE_NANOS);
@@ -269,17 +269,13 @@ final class GroupChecker {
         long nowNanos = mesh.simulation.getNanoTime();
         long dueNanos = nowNanos - MAX_AGE_NANOS;
         NumberedLog log = target.findLog(partition);
-        Map<String, Long> knownTopics = firstOffsetNanos.computeIfAbsent(target, unused -> new HashMap<>());
         if (group.fetchOffset(target, partition) >= 0) {
-            knownTopics.putIfAbsent(partition.topic(), nowNanos);
+            firstOffsetNanos.putIfAbsent(target, nowNanos);
         }
         if (getLastFaultNanos(target, partition) > dueNanos) {
             return;
         }
-        // Only the pattern of a KIP-848 group tells the brokers that it reads a topic of another name.
-        String knownTopic =
-                group.client.protocol() == SimulatedGroup.Protocol.KIP_848 ? SimulatedGroup.TOPIC : partition.topic();
-        long knownNanos = knownTopics.getOrDefault(knownTopic, nowNanos);
+        long knownNanos = firstOffsetNanos.getOrDefault(target, nowNanos);
         // Where a group has run, its reset policy applies to the partitions that are as old as its first commit.
         if (knownNanos <= dueNanos && (!lastActiveNanos.containsKey(target) || log.creationNanos > knownNanos)) {
             logsWithDueOffset.add(log);

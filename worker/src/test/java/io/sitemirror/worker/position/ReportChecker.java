@@ -65,7 +65,7 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
                 .distinct()
                 .filter(group::readsPartition)
                 .toList();
-        if (succeeded && target.coordinator.isStable(group.name)) {
+        if (succeeded) {
             group.checker.markAllCommitsDue(target);
             partitions.forEach(partition -> checkPlannedStart(target, partition));
         }
