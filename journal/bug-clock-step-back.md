@@ -11,3 +11,5 @@ replaced, a consumer is woken and a producer is closed; their callers already re
 to rebuild their network layers. Test: `ClockStepTest`, which fails without the detection. Cost: calls that are pending at a step fail, also in a command.
 
 With both workers of a site stepped by -600 s and its three brokers then stopped in turn, a6ff76c had not copied a new topic after 60 s. With both fixes it took 2.6 s. Each is one run.
+
+The first proxy for the admin client held its lock while closing, and deadlocked with a callback that made another call (`ClockStepTest.adminClosesWhileACallbackUsesIt`).

@@ -32,12 +32,19 @@ final class RenewedAdmin implements InvocationHandler {
     }
 
     @Override
-    public synchronized @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments)
-            throws Throwable {
-        if (method.getName().equals("close")) {
+    public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments) throws Throwable {
+        synchronized (this) {
+            if (!method.getName().equals("close")) {
+                return invokeDelegate(method, arguments);
+            }
             closed = true;
-            watch.cancel();
         }
+        watch.cancel();
+        // Closing joins the client's thread, whose callbacks may wait for the lock.
+        return invokeDelegate(method, arguments);
+    }
+
+    private @Nullable Object invokeDelegate(Method method, Object @Nullable [] arguments) throws Throwable {
         try {
             return method.invoke(delegate, arguments);
         } catch (InvocationTargetException e) {
@@ -60,7 +67,7 @@ final class RenewedAdmin implements InvocationHandler {
                 return;
             }
         }
-        // Closing joins the client's thread, whose callbacks may call this proxy.
+
         previous.close(Duration.ZERO);
     }
 }

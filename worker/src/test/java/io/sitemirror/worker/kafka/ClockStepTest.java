@@ -3,6 +3,7 @@ package io.sitemirror.worker.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.topic.admin.TopicConsumers;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,6 +11,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -57,6 +59,19 @@ class ClockStepTest {
         } finally {
             admin.close(Duration.ZERO);
         }
+    }
+
+    @Test
+    void adminClosesWhileACallbackUsesIt() {
+        Admin admin = clients.createAdmin("test");
+        Future<String> pending =
+                admin.describeCluster().clusterId().whenComplete((clusterId, failure) -> admin.describeCluster());
+
+        assertThat(CompletableFuture.runAsync(
+                        () -> admin.close(Duration.ZERO),
+                        task -> DaemonThreads.createThread("close", task).start()))
+                .succeedsWithin(TIMEOUT);
+        assertThat(pending).isDone();
     }
 
     @Test
