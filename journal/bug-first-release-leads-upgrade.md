@@ -10,3 +10,5 @@ member assign, which runs the old code. A starting worker therefore also claims 
 **Tests.** `ShardAssignorTest.upgradedWorkerTakesTheLeadershipFromTheFirstRelease` and `AssignmentCodecTest.onlyAnEarlierReleaseSeesAStartingWorkersClaimToTheLeadership`. Both failed before.
 
 **Cost and limits.** While an earlier release assigns, each starting worker causes a leader change. While no upgraded worker of a site runs, that site behaves as 0.1.0, which no later code can change.
+
+In a rolling upgrade from a0effeb, its assignor gave the leadership to the first upgraded worker in the generation in which that joined.

@@ -2,6 +2,7 @@ package io.sitemirror.worker.runtime;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Confines an unexpected exception to the state of one partition. After the first one, no task of this boundary runs
@@ -69,5 +70,10 @@ public final class FaultBoundary implements Scheduler {
     @Override
     public long getCurrentTimeMillis() {
         return scheduler.getCurrentTimeMillis();
+    }
+
+    @Override
+    public void logPartitionFault(TopicPartition partition, RuntimeException fault) {
+        scheduler.logPartitionFault(partition, fault);
     }
 }

@@ -2,6 +2,8 @@ package io.sitemirror.worker.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.LoggerFactory;
 
 /** One thread with its clocks. {@link #execute} and the clocks are thread-safe; timers belong to that thread. */
 public interface Scheduler extends Executor {
@@ -27,5 +29,11 @@ public interface Scheduler extends Executor {
         }
         RepeatedTask repeatedTask = new RepeatedTask();
         return () -> repeatedTask.timer.cancel();
+    }
+
+    /** Logs an unexpected exception of one of its tasks, which has stopped only {@code partition}. */
+    default void logPartitionFault(TopicPartition partition, RuntimeException fault) {
+        LoggerFactory.getLogger(Scheduler.class)
+                .error("An unexpected exception stopped partition {}", partition, fault);
     }
 }

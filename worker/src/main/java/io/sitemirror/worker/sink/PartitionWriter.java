@@ -322,7 +322,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     /** Discards what the exception may have left partly updated. The retry fences the copy and reads its end, as after a crash. */
     private void onFault(RuntimeException fault) {
-        KafkaException error = PartitionFaultException.logAndWrap(partition.topicPartition(), fault);
+        KafkaException error =
+                PartitionFaultException.logAndWrap(context.scheduler(), partition.topicPartition(), fault);
         boolean attached = state != State.DETACHED;
         detach();
         queue.clear();

@@ -350,7 +350,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
         health.reportError(
                 failure instanceof KafkaException error
                         ? error
-                        : PartitionFaultException.logAndWrap(partition.topicPartition(), failure));
+                        : PartitionFaultException.logAndWrap(context.scheduler(), partition.topicPartition(), failure));
         state = State.OPENING;
         pendingOpen = context.scheduler().schedule(INVALID_BATCH_BACKOFF, this::openCursor);
     }

@@ -14,11 +14,17 @@ import java.lang.reflect.Proxy;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicIdPartition;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** An unexpected exception at the target stops only the partition that caused it. */
 class SinkFaultTest extends SinkScenario {
     private boolean faulty;
+
+    @BeforeEach
+    void allowFaults() {
+        fixture.simulation.allowPartitionFaults();
+    }
 
     @Test
     void exceptionInOnePartitionDoesNotEndTheWorker() {

@@ -27,6 +27,7 @@ class SourceFaultTest {
         DataLaneFixture.Subscriber other = lane.subscribe("orders", 1);
         appendToBothPartitions();
 
+        lane.simulation.allowPartitionFaults();
         faulty = true;
         if (validatesLastRecord) {
             stopped.resubscribe();

@@ -5,6 +5,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.runtime.TimerQueue;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.TopicPartition;
 
 /** A scheduler with virtual time, driven by the test's thread. */
 public final class ManualScheduler implements Scheduler {
@@ -12,6 +13,7 @@ public final class ManualScheduler implements Scheduler {
 
     private final TimerQueue timers = new TimerQueue();
     private long nowNanos;
+    private boolean partitionFaultsAllowed;
 
     /** Runs every task that is due within {@code duration}, in order. */
     public void advanceTime(Duration duration) {
@@ -53,5 +55,17 @@ public final class ManualScheduler implements Scheduler {
     @Override
     public Cancellable schedule(Duration delay, Runnable task) {
         return timers.add(nowNanos + delay.toNanos(), task);
+    }
+
+    /** Without this call, an exception that stops a partition fails the simulation, because a retry could hide it. */
+    public void allowPartitionFaults() {
+        partitionFaultsAllowed = true;
+    }
+
+    @Override
+    public void logPartitionFault(TopicPartition partition, RuntimeException fault) {
+        if (!partitionFaultsAllowed) {
+            throw new AssertionError("An unexpected exception stopped partition " + partition, fault);
+        }
     }
 }

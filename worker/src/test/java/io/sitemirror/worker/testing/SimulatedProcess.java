@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.TopicPartition;
 
 /** The scheduler of one simulated worker, which has its own clock offset and can be paused and killed. */
 public final class SimulatedProcess implements Scheduler {
@@ -77,5 +78,10 @@ public final class SimulatedProcess implements Scheduler {
         while (!paused && !killed && !dueTasks.isEmpty()) {
             dueTasks.remove().run();
         }
+    }
+
+    @Override
+    public void logPartitionFault(TopicPartition partition, RuntimeException fault) {
+        simulation.logPartitionFault(partition, fault);
     }
 }

@@ -177,7 +177,7 @@ final class ProduceQueue {
             try {
                 records = MemoryRecords.readableRecords(append.batch().encoder().apply(buffer));
             } catch (RuntimeException fault) {
-                KafkaException error = PartitionFaultException.logAndWrap(partition.topicPartition(), fault);
+                KafkaException error = PartitionFaultException.logAndWrap(eventLoop, partition.topicPartition(), fault);
                 eventLoop.execute(() -> append.listener().onRejected(error));
                 return false;
             }

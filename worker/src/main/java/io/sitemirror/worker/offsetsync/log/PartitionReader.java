@@ -261,7 +261,7 @@ public final class PartitionReader {
                 throw fault;
             }
             finish();
-            reportProblem(PartitionFaultException.logAndWrap(partition.topicPartition(), fault));
+            reportProblem(PartitionFaultException.logAndWrap(scheduler, partition.topicPartition(), fault));
             register(scheduler.schedule(FAULT_BACKOFF, this::abort));
         }
 

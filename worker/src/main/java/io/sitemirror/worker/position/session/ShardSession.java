@@ -7,6 +7,7 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.PartitionFaultException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -82,7 +83,15 @@ public final class ShardSession {
         LogListener listener = new LogListener() {
             @Override
             public void onChunk(LogChunk chunk) {
-                onChunk.accept(chunk);
+                try {
+                    onChunk.accept(chunk);
+                } catch (RuntimeException fault) {
+                    if (closed) {
+                        // The exception may have interrupted the scheduling of the next session.
+                        throw fault;
+                    }
+                    fail(PartitionFaultException.logAndWrap(context.scheduler(), partition, fault));
+                }
             }
 
             @Override

@@ -34,6 +34,7 @@ class PartitionReaderTest {
     void reportsAnUnexpectedExceptionOfAScanAndLetsItsCallerRetry() {
         ProducerIdentity producer = new ProducerIdentity("application", 1, (short) 0);
         cluster.getLog(COPY).appendMarker(producer, true);
+        scheduler.allowPartitionFaults();
 
         reader.scanHeaders(0, 1, 0, new CopiedBatchFilter(() -> null), new FaultyListener());
         scheduler.advanceTime(Duration.ofSeconds(5));
