@@ -77,10 +77,6 @@ final class FrameSender {
         return windowBytes - (sentCredit - releasedCredit);
     }
 
-    long getBacklogBytes() {
-        return backlog.getUnwrittenBytes();
-    }
-
     long getWindowBytes() {
         return windowBytes;
     }

@@ -9,6 +9,7 @@ import io.sitemirror.worker.feed.FeedListener;
 import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.feed.TestRecords;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 
@@ -33,6 +35,8 @@ import org.apache.kafka.common.header.Header;
 final class InMemoryOrigin {
     static final String SITE = "north";
     private static final int MAX_BLOCK_RECORD_COUNT = 7;
+
+    Consumer<PackedRecords> blockObserver = records -> {};
 
     private final Map<Integer, List<OriginRecord>> recordsByPartition = new HashMap<>();
     private final Set<Subscription> subscriptions = new LinkedHashSet<>();
@@ -246,12 +250,10 @@ final class InMemoryOrigin {
                 if (records.size() > 1 && compactsAfterDelivery.getAsBoolean()) {
                     compactRecord(records.get(0));
                 }
+                PackedRecords packedRecords = TestRecords.packRecords(records);
+                blockObserver.accept(packedRecords);
                 listener.onBlock(new RecordBlock(
-                        TestRecords.packRecords(records),
-                        codec,
-                        position,
-                        log.get(log.size() - 1).offset() + 1,
-                        size));
+                        packedRecords, codec, position, log.get(log.size() - 1).offset() + 1, size));
                 scheduleDelivery();
             }
         }

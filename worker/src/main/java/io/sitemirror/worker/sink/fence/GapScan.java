@@ -47,12 +47,16 @@ final class GapScan extends LogScan {
             int appendLeaderEpoch,
             @Nullable PendingRecords pendingRecords,
             boolean sequenceShared,
-            Set<Long> unfencedProducerIds) {}
+            Set<Long> unfencedProducerIds) {
+        WriterState withoutPendingRecords() {
+            return new WriterState(producer, end, appendLeaderEpoch, null, sequenceShared, unfencedProducerIds);
+        }
+    }
 
     private final Set<Long> markerProducerIds = new HashSet<>();
-    private final WriterState writer;
     private final LogPosition knownEnd;
     private final Consumer<Result> onResult;
+    private WriterState writer;
     private boolean knownEndConfirmed;
     private boolean highWatermarkAwaited;
     private boolean entriesRemoved;
@@ -122,6 +126,9 @@ final class GapScan extends LogScan {
         abortUnlessConfirmed();
         if (!isCancelled()) {
             cancel();
+            // The writer keeps this scan as a handle, but flow control stops counting the records once they are
+            // appended.
+            writer = writer.withoutPendingRecords();
             onResult.accept(new Result(
                     chunk.nextPosition(),
                     chunk.logStartOffset(),
