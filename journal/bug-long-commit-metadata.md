@@ -1,11 +1,17 @@
-# Commit metadata above 4,096 characters is blanked
+# Commit metadata above 4,096 characters was blanked
 
-**Found by** a review of the documented limits. **Open; not attempted.**
+**Found by** a review of the documented limits.
 
-**Symptom.** With a raised `offset.metadata.max.bytes`, the offset is mirrored and longer metadata becomes an empty string.
+**Symptom.** With a raised `offset.metadata.max.bytes`, the offset was mirrored and longer metadata became an empty string.
 
-**Cause.** `CommitApplier` drops it, because the limits of a link message and of a stored block assume Kafka's default.
+**Cause.** `CommitApplier` dropped it, because the limits of a link message and of a stored block assumed Kafka's default.
 
-**What a fix needs.** Released workers close a connection that carries longer metadata, so both ends must negotiate it. Stored blocks must be split by size, and a target with the default limit must still get the offset.
+**Fix.** Such metadata is sent and stored in new `long_metadata` fields. Released workers close a connection that has it in the old field, and ignore the new ones, so nothing is negotiated.
+A target whose brokers reject it commits the offset without it, as before.
 
-**Test.** `OpenCommitBugTest.metadataAboveTheDefaultLimitIsMirrored`, expected to fail.
+**Test.** `LongMetadataTest`, which replaces an expected failure in `OpenCommitBugTest`.
+
+**Cost.** Up to 32 KiB per checkpoint in memory. A shard remembers a rejected length until it moves or its worker restarts.
+
+**Limit.** A block of 16 positions stores 640 KiB of long metadata, which keeps it within the 2 MiB of existing state topics. That covers 13 KiB per position from each of three sites, or Kafka's maximum from one.
+The remainder is mirrored, but a takeover at the source blanks it until the next commit.

@@ -6,8 +6,6 @@ import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
-import java.util.Optional;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 
 /** The open bugs of committing translations. Each names its file in journal/. */
@@ -38,24 +36,5 @@ class OpenCommitBugTest extends CommitScenario {
                 () -> assertThat(east.coordinator.isStable(GROUP))
                         .as("offsets are stable")
                         .isTrue());
-    }
-
-    @Test
-    void metadataAboveTheDefaultLimitIsMirrored() {
-        String metadata = "x".repeat(5_000);
-        north.coordinator.commitOffset(
-                GROUP, north.getPartition(ORIGIN), new OffsetAndMetadata(200, Optional.of(0), metadata));
-        mesh.advanceSeconds(5);
-        assertPositions(200, 200, 200);
-
-        KnownBug.expectFailure(
-                "long-commit-metadata",
-                "but was: 0",
-                () -> assertThat(east.coordinator
-                                .fetchOffset(GROUP, east.getPartition(ORIGIN))
-                                .metadata()
-                                .length())
-                        .as("metadata length")
-                        .isEqualTo(metadata.length()));
     }
 }

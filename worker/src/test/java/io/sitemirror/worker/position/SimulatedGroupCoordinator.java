@@ -32,6 +32,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ final class SimulatedGroupCoordinator {
     final Set<String> unauthorizedGroups = new HashSet<>();
     TranslationListener listener = (commit, recordOffset, replacesOffset) -> {};
     Runnable beforeTranslation = () -> {};
+
+    /** The brokers' {@code offset.metadata.max.bytes}, which this class applies only to translations. */
+    int maxMetadataLength = 4_096;
 
     /** Corrupts translations, to show that an oracle can fail. */
     UnaryOperator<OffsetAndMetadata> translationFilter = UnaryOperator.identity();
@@ -322,6 +326,11 @@ final class SimulatedGroupCoordinator {
         Map<TopicPartition, KafkaException> rejections = commits.keySet().stream()
                 .filter(partition -> deletedTopics.contains(partition.topic()) && cluster.getLog(partition) == null)
                 .collect(Collectors.toMap(partition -> partition, partition -> new UnknownTopicOrPartitionException()));
+        commits.forEach((partition, commit) -> {
+            if (commit != null && commit.metadata().length() > maxMetadataLength) {
+                rejections.put(partition, new OffsetMetadataTooLarge());
+            }
+        });
         if (rejections.size() == commits.size()) {
             return rejections;
         }

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which offset each position should have at this site, and whether it may be committed now. */
@@ -69,6 +70,9 @@ public final class TranslationPlanner {
 
     /** See {@link ReplayDetector#checkCommit}. */
     private final Consumer<PositionState> replayCheck;
+
+    /** The shortest long metadata that a local broker has rejected. The offset is then committed without it. */
+    private int rejectedMetadataLength = Integer.MAX_VALUE;
 
     private long evaluationCount;
     private long retryNanos = Long.MIN_VALUE;
@@ -166,6 +170,12 @@ public final class TranslationPlanner {
     }
 
     public void rejectWrite(Write write, KafkaException error) {
+        String metadata = write.checkpoint().metadata();
+        if (error instanceof OffsetMetadataTooLarge && Checkpoint.isLongMetadata(metadata)) {
+            rejectedMetadataLength = Math.min(rejectedMetadataLength, metadata.length());
+            state.requestEvaluation(write.position());
+            return;
+        }
         rejectedPositions.add(write.position());
         summary.reportRejection(write.position(), write.checkpoint().getSite(), error);
     }
@@ -245,7 +255,7 @@ public final class TranslationPlanner {
         } else {
             replayCheck.accept(position);
             Write write = state.confirmTopic(position, offsets) && !position.needsReplayCheck()
-                    ? selector.selectTranslation(position, merge, candidates)
+                    ? omitRejectedMetadata(selector.selectTranslation(position, merge, candidates))
                     : null;
             if (write != null) {
                 return isWriteDue(write, merge) ? write : null;
@@ -255,6 +265,15 @@ public final class TranslationPlanner {
             summary.setState(position, TranslationState.PENDING, source, merge);
         }
         return null;
+    }
+
+    private @Nullable Write omitRejectedMetadata(@Nullable Write write) {
+        if (write == null || write.checkpoint().metadata().length() < rejectedMetadataLength) {
+            return write;
+        }
+        Checkpoint checkpoint =
+                new Checkpoint(write.checkpoint().version(), write.checkpoint().position(), "");
+        return new Write(write.position(), checkpoint, write.local(), write.lineage(), write.replacedRecordOffset());
     }
 
     /** Returns whether the translated commit is retired. A seed may have replaced it before that was exported. */

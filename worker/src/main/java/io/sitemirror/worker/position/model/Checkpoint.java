@@ -10,6 +10,14 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
     /** Kafka's default for {@code offset.metadata.max.bytes}, which brokers compare with the length in characters. */
     public static final int MAX_METADATA_LENGTH = 4096;
 
+    /** The limit of a string in Kafka's protocol, which no broker setting raises. */
+    public static final int MAX_LONG_METADATA_LENGTH = Short.MAX_VALUE;
+
+    /** Returns whether only brokers with a raised {@code offset.metadata.max.bytes} accept {@code metadata}. */
+    public static boolean isLongMetadata(String metadata) {
+        return metadata.length() > MAX_METADATA_LENGTH;
+    }
+
     public Checkpoint withOffset(long offset) {
         return new Checkpoint(
                 version, new OriginPosition(position.topicId(), position.leaderEpoch(), offset), metadata);

@@ -112,7 +112,7 @@ public final class CommitApplier {
         if (rewind || (commit.leaderEpoch() < 0 && commit.offset() != position.getCommittedOffset())) {
             state.setUnclamped(position, null);
         }
-        String metadata = commit.metadata().length() > Checkpoint.MAX_METADATA_LENGTH ? "" : commit.metadata();
+        String metadata = commit.metadata().length() > Checkpoint.MAX_LONG_METADATA_LENGTH ? "" : commit.metadata();
         position.addCommit(
                 new PositionState.LocalCommit(version, commit.offset(), commit.leaderEpoch(), metadata, timestampMs),
                 rewind);

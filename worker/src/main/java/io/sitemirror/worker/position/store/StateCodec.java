@@ -141,8 +141,9 @@ public final class StateCodec {
                 StoredPositionBlock.newBuilder().setDiscoveryTimeMs(block.group.getStoredDiscoveryTimeMs());
         BlockTables tables =
                 new BlockTables(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        MetadataEncoder metadataEncoder = new MetadataEncoder();
         for (PositionState position : block.positions) {
-            value.addPositions(tables.encodePosition(position));
+            value.addPositions(tables.encodePosition(position, metadataEncoder));
         }
         value.addAllTopics(tables.topics());
         tables.lineages()
@@ -218,10 +219,25 @@ public final class StateCodec {
         return content;
     }
 
+    /** Encodes the commit metadata of one block, and omits long values that would exceed the topic's message limit. */
+    private static final class MetadataEncoder {
+        private static final int MAX_LONG_METADATA_SIZE = 640 << 10;
+
+        private int longMetadataSize;
+
+        StoredPositionBlock.Entry.Builder addMetadata(StoredPositionBlock.Entry.Builder entry, String metadata) {
+            if (!Checkpoint.isLongMetadata(metadata)) {
+                return entry.setMetadata(metadata);
+            }
+            longMetadataSize += CodedOutputStream.computeStringSizeNoTag(metadata);
+            return longMetadataSize <= MAX_LONG_METADATA_SIZE ? entry.setLongMetadata(metadata) : entry;
+        }
+    }
+
     /** The values that the positions of one block share. */
     private record BlockTables(
             List<String> topics, List<CheckpointVersion> versions, List<Uuid> topicIds, List<Lineage> lineages) {
-        Position encodePosition(PositionState position) {
+        Position encodePosition(PositionState position, MetadataEncoder metadataEncoder) {
             Position.Builder stored = Position.newBuilder()
                     .setTopicIndex(findOrAdd(topics, position.partition.topic()))
                     .setPartition(position.partition.partition());
@@ -233,17 +249,19 @@ public final class StateCodec {
                 stored.setLocalTopicIdIndex(findOrAdd(topicIds, position.getLocalTopicId()));
             }
             for (Checkpoint checkpoint : position.getCheckpoints()) {
-                stored.addCheckpoints(encodeOrigin(checkpoint.position())
-                        .setGenerationIndex(findOrAdd(versions, checkpoint.version()))
-                        .setMetadata(checkpoint.metadata()));
+                stored.addCheckpoints(metadataEncoder.addMetadata(
+                        encodeOrigin(checkpoint.position())
+                                .setGenerationIndex(findOrAdd(versions, checkpoint.version())),
+                        checkpoint.metadata()));
             }
             PositionState.LocalCommit commit = position.getUnconvertedCommit();
             if (commit != null) {
-                stored.addCheckpoints(StoredPositionBlock.Entry.newBuilder()
-                        .setGenerationIndex(findOrAdd(versions, commit.version()))
-                        .setOffset(commit.offset())
-                        .setLeaderEpoch(commit.leaderEpoch())
-                        .setMetadata(commit.metadata()));
+                stored.addCheckpoints(metadataEncoder.addMetadata(
+                        StoredPositionBlock.Entry.newBuilder()
+                                .setGenerationIndex(findOrAdd(versions, commit.version()))
+                                .setOffset(commit.offset())
+                                .setLeaderEpoch(commit.leaderEpoch()),
+                        commit.metadata()));
             }
             if (position.getUnclamped() != null) {
                 stored.setUnclamped(encodeOrigin(position.getUnclamped()));
@@ -256,15 +274,12 @@ public final class StateCodec {
             PositionState.LocalCommit commit = null;
             for (StoredPositionBlock.Entry entry : stored.getCheckpointsList()) {
                 CheckpointVersion version = versions.get(entry.getGenerationIndex());
+                String metadata = entry.getLongMetadata().isEmpty() ? entry.getMetadata() : entry.getLongMetadata();
                 if (entry.hasTopicIdIndex()) {
-                    checkpoints.add(new Checkpoint(version, decodeOrigin(entry), entry.getMetadata()));
+                    checkpoints.add(new Checkpoint(version, decodeOrigin(entry), metadata));
                 } else {
                     commit = new PositionState.LocalCommit(
-                            version,
-                            entry.getOffset(),
-                            entry.getLeaderEpoch(),
-                            entry.getMetadata(),
-                            stored.getCommitTimeMs());
+                            version, entry.getOffset(), entry.getLeaderEpoch(), metadata, stored.getCommitTimeMs());
                 }
             }
             position.readFrom(

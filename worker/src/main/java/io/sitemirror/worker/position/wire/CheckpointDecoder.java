@@ -127,13 +127,15 @@ public final class CheckpointDecoder {
         int partition = columns.partition.decode(update.getPartitionDeltas(index));
         checkField(partition >= 0, "partition");
         checkField(update.getMetadata(index).length() <= Checkpoint.MAX_METADATA_LENGTH, "metadata length");
+        String metadata = update.getLongMetadataMap().getOrDefault(index, update.getMetadata(index));
+        checkField(metadata.length() <= Checkpoint.MAX_LONG_METADATA_LENGTH, "long_metadata length");
         return new ReceivedPosition(
                 groups.get(columns.group.decode(update.getGroupIndexDeltas(index))),
                 PartitionMaps.internPartition(new TopicPartition(topic.localName(), partition)),
                 new Checkpoint(
                         versions.get(columns.version.decode(update.getGenerationIndexDeltas(index))),
                         new OriginPosition(topic.id(), update.getLeaderEpochs(index), offset),
-                        update.getMetadata(index)));
+                        metadata));
     }
 
     private void checkField(boolean isValid, String field) throws IOException {

@@ -100,12 +100,16 @@ public final class CheckpointEncoder {
             return versions.size();
         });
         textLength += checkpoint.metadata().length();
+        boolean longMetadata = Checkpoint.isLongMetadata(checkpoint.metadata());
+        if (longMetadata) {
+            update.putLongMetadata(update.getMetadataCount(), checkpoint.metadata());
+        }
         update.addDetailRowDeltas(columns.detailRow.encode(update.getOffsetDeltasCount()))
                 .addGroupIndexDeltas(columns.group.encode(groupIndex))
                 .addTopicIndexDeltas(columns.topic.encode(topicIndex))
                 .addPartitionDeltas(columns.partition.encode(partition))
                 .addGenerationIndexDeltas(columns.version.encode(versionIndex))
                 .addLeaderEpochs(checkpoint.position().leaderEpoch())
-                .addMetadata(checkpoint.metadata());
+                .addMetadata(longMetadata ? "" : checkpoint.metadata());
     }
 }
