@@ -9,7 +9,9 @@ import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.TopicPartition;
@@ -86,6 +88,39 @@ class UnavailableSyncsTest extends SyncScenario {
         site.scheduler.advanceTime(Duration.ofMillis(1_600));
 
         assertThat(result).hasValue(new LocalPosition(16, Kind.EXACT));
+    }
+
+    @Test
+    void outdatedMapLowersNoOffsetThatAnotherWorkerHasTranslated() {
+        Worker observer = startObserverWithoutFurtherSyncs();
+        copyRecords(110, 120);
+
+        assertThat(collectTranslations(observer, 16, Duration.ofSeconds(2)))
+                .containsOnly(new LocalPosition(16, Kind.EXACT));
+    }
+
+    @Test
+    void offsetBeyondTheLogEndIsLoweredAtOnce() {
+        assertThat(collectTranslations(startObserverWithoutFurtherSyncs(), 16, Duration.ofMillis(200)))
+                .containsOnly(new LocalPosition(11, Kind.CLAMPED));
+    }
+
+    private Worker startObserverWithoutFurtherSyncs() {
+        Worker observer = site.startWorker();
+        observer.translator.toLocal(COPY, createPosition(105));
+        site.advanceSeconds(5);
+        site.syncWritesLost = true;
+        return observer;
+    }
+
+    private List<LocalPosition> collectTranslations(Worker worker, long groupOffset, Duration duration) {
+        List<LocalPosition> results = new ArrayList<>();
+        Runnable query = () -> results.add(worker.translator.toLocal(COPY, createPosition(115), null, groupOffset));
+        worker.translator.setChangeListener((partition, invalidated) -> query.run());
+        query.run();
+        site.scheduler.advanceTime(duration);
+        results.removeIf(Objects::isNull);
+        return results;
     }
 
     @Test

@@ -3,10 +3,12 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.testing.KnownBug;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,6 +68,20 @@ class RaisedStartTest {
 
         assertThat(fetchIndex(source)).isEqualTo(40);
         assertThat(fetchIndex("east")).isEqualTo(40);
+    }
+
+    /** The stopped consumer resets to record 30. Its commits equal those of one that has read the deleted records. */
+    @Test
+    void otherSitesKeepTheUnreadRecordsThatTheGroupsOwnSiteDeleted() {
+        commitAndWait("harbor", 20);
+        deleteRecordsBefore("harbor", 30);
+
+        commitAndWait("harbor", 40);
+
+        KnownBug.expectFailure(
+                "raised-start-passes-records",
+                "but was: 40",
+                () -> assertThat(fetchIndex("north")).isEqualTo(20));
     }
 
     private void deleteRecordsBefore(String site, int index) {

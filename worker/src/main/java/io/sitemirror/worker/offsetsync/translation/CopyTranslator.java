@@ -62,6 +62,11 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     private @Nullable CopySearch search;
     private boolean validating;
 
+    /** The highest offset of a group that has been compared with the log end in this leader epoch. */
+    private long checkedGroupOffset;
+
+    private boolean endLookupPending;
+
     CopyTranslator(
             PartitionReader reader,
             LeaderEpochs leaderEpochs,
@@ -178,6 +183,8 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     @Override
     void discardDerivedState() {
         headers.clear();
+        checkedGroupOffset = 0;
+        endLookupPending = false;
         epochCheck.discardLookups();
         tailProbe = new TailProbe(reader, this);
         headerMap = null;
@@ -302,6 +309,10 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (needsAdoptedRecords(position, result)) {
             return log.createPosition(0, LocalPosition.Kind.DIVERGED);
         }
+        if (result.kind() == LocalPosition.Kind.CLAMPED && mayLackRecordsBefore(currentSearch.map(), groupOffset)) {
+            tailProbe.startPolling();
+            return null;
+        }
         if (endValidation.mayEndInLostTail(currentSearch.map(), position)
                 && groupOffset >= 0
                 && groupOffset < currentSearch.map().getRecordsEndOffset()) {
@@ -313,6 +324,29 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         return gaps == null
                 ? GapSearch.limitOriginTranslation(currentSearch, result, position, groupOffset)
                 : GapSearch.limitTranslation(currentSearch, result, position, gaps);
+    }
+
+    /**
+     * Returns whether the log may have records below {@code groupOffset} that {@code map} lacks, as after a pause of this worker.
+     * The lookup is not delayed like {@link LocalLog#clampToEnd}, because an offset beyond the log end must be replaced at once.
+     */
+    private boolean mayLackRecordsBefore(OffsetMap map, long groupOffset) {
+        if (groupOffset <= map.progress().copyEndOffset()) {
+            return false;
+        }
+        if (log.hasReached(groupOffset)) {
+            return !unmappedTail.hasNoRecords(map, groupOffset, log.getLeaderEpoch());
+        }
+        if (!endLookupPending && groupOffset > checkedGroupOffset) {
+            endLookupPending = true;
+            reader.lookUpEpochEnd(log.getLeaderEpoch(), end -> {
+                endLookupPending = false;
+                checkedGroupOffset = groupOffset;
+                log.advanceEndOffset(end.offset());
+                onLookupComplete();
+            });
+        }
+        return groupOffset > checkedGroupOffset;
     }
 
     /** While the origin is unreachable, only a commit's gaps show that its topic has replaced the copy's last one. */
