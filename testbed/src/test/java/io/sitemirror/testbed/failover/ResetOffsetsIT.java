@@ -2,6 +2,7 @@ package io.sitemirror.testbed.failover;
 
 import static io.sitemirror.testbed.failover.ConsumerGroup.expectValues;
 import static io.sitemirror.testbed.failover.JavaPrograms.runCommand;
+import static io.sitemirror.testbed.failover.MirroredTopic.waitUntil;
 import static io.sitemirror.testbed.launcher.Testbed.EAST;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,26 @@ class ResetOffsetsIT extends NorthTopicFixture {
         }
 
         group.consumeAt(EAST, LAST_VALUE + 2, LAST_VALUE + 3);
+    }
+
+    @Test
+    void refusesTheStartOfACopyOnlyIfItLacksRecordsFromThatTime() throws Exception {
+        topic.awaitLog(EAST, LAST_VALUE);
+        Instant laterTime = Instant.ofEpochMilli(System.currentTimeMillis() + 1);
+        waitUntil(() -> assertThat(Instant.now()).isAfter(laterTime));
+        topic.produceRecords(1);
+        long lastOffset =
+                List.copyOf(topic.awaitLog(EAST, LAST_VALUE + 1).keySet()).get(LAST_VALUE + 1);
+        topic.getAdmin(EAST)
+                .deleteRecords(Map.of(topic.getPartition(EAST), RecordsToDelete.beforeOffset(lastOffset)))
+                .all()
+                .get();
+
+        resetOffsets(EAST, Instant.EPOCH, 1);
+        assertThat(group.fetchCommit(EAST)).isNull();
+
+        resetOffsets(EAST, laterTime, 0);
+        assertThat(group.fetchCommit(EAST).offset()).isEqualTo(lastOffset);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.sitemirror.worker.kafka.TimestampSearch;
 import io.sitemirror.worker.status.Table;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.verify.CopyStartCheck;
 import io.sitemirror.worker.verify.CopyVerifier;
 import io.sitemirror.worker.verify.DigestService;
 import io.sitemirror.worker.verify.OpenTransactionWaiter;
@@ -72,7 +73,7 @@ final class ResetOffsetsCommand implements Callable<Integer> {
 
     @Option(
             names = "--allow-incomplete",
-            description = "Use the end of a copy that is not known to be complete until TIME.")
+            description = "Use the start or end of a copy that is not known to hold the first record from TIME on.")
     private boolean allowIncomplete;
 
     @Option(
@@ -107,6 +108,9 @@ final class ResetOffsetsCommand implements Callable<Integer> {
                     .flatMap(topic -> listPartitions(consumer, topic))
                     .toList();
             Map<TopicPartition, Long> offsets = findOffsets(site, consumer, partitions);
+            if (!allowIncomplete) {
+                checkCopyStarts(site, consumer, offsets);
+            }
             if (execute) {
                 if (!allowActive && site.config().groups().isIncluded(group)) {
                     waitUntilGroupStops(site);
@@ -174,16 +178,14 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         List<TopicPartition> endedCopies = partitions.stream()
                 .filter(partition ->
                         requireNonNull(offsets.get(partition)) >= requireNonNull(endOffsets.get(partition)))
-                .filter(partition -> site.getOtherSites().stream()
-                        .anyMatch(origin -> partition.topic().startsWith(origin + ".")))
+                .filter(partition -> isCopy(site, partition))
                 .toList();
         if (allowIncomplete || endedCopies.isEmpty()) {
             return offsets;
         }
         try (WorkerClient workers = new WorkerClient(site)) {
             Map<String, List<TopicPartition>> origins = findOriginPartitions(site, endedCopies);
-            CopyVerifier.Origin connection = DigestService.connectThrough(
-                    workers.getTransport(), site.name(), workers.findWorker(site.name()), ORIGIN_REQUEST_TIMEOUT);
+            CopyVerifier.Origin connection = connectToOrigins(site, workers);
             for (Map.Entry<String, List<TopicPartition>> origin : origins.entrySet()) {
                 new OpenTransactionWaiter(origin.getKey(), connection, CompletenessWaiter.DEFAULT_TIMEOUT)
                         .waitUntilStable(origin.getValue());
@@ -204,6 +206,46 @@ final class ResetOffsetsCommand implements Callable<Integer> {
                     e);
         }
         return TimestampSearch.findOffsets(consumer, partitions, timestampMs);
+    }
+
+    private static boolean isCopy(LocalSite site, TopicPartition partition) {
+        return site.getOtherSites().stream()
+                .anyMatch(origin -> partition.topic().startsWith(origin + "."));
+    }
+
+    /** All sites follow a reset, so one to the start of a copy would skip the earlier records that they hold. */
+    private void checkCopyStarts(
+            LocalSite site, KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> offsets)
+            throws IOException {
+        Map<TopicPartition, Long> copyOffsets = new HashMap<>(offsets);
+        copyOffsets.keySet().removeIf(partition -> !isCopy(site, partition));
+        CopyStartCheck check = CopyStartCheck.readFirstRecords(consumer, copyOffsets);
+        Set<String> names = check.firstHeaders().keySet().stream()
+                .map(TopicPartition::topic)
+                .collect(Collectors.toSet());
+        if (names.isEmpty()) {
+            return;
+        }
+        try (WorkerClient workers = new WorkerClient(site)) {
+            CopyVerifier.Origin connection = connectToOrigins(site, workers);
+            for (RemoteTopic copy : site.readCatalog().remoteTopics().values()) {
+                if (copy.exported() && names.contains(copy.name())) {
+                    check.checkCopy(copy, connection, time.toInstant().toEpochMilli());
+                }
+            }
+        } catch (IOException e) {
+            throw new IOException(
+                    "Nothing was changed, because a copy has no record before " + time
+                            + ". Run the command at the origin."
+                            + " With --allow-incomplete, all sites skip the records that the copy lacks. "
+                            + e.getMessage(),
+                    e);
+        }
+    }
+
+    private static CopyVerifier.Origin connectToOrigins(LocalSite site, WorkerClient workers) throws IOException {
+        return DigestService.connectThrough(
+                workers.getTransport(), site.name(), workers.findWorker(site.name()), ORIGIN_REQUEST_TIMEOUT);
     }
 
     /** The lag of a flow says nothing about a copy that is no longer part of it. */

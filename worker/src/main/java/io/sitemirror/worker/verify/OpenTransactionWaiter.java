@@ -52,7 +52,7 @@ public record OpenTransactionWaiter(String site, CopyVerifier.Origin origin, Dur
                             .setTopic(partition.topic())
                             .setPartition(partition.partition()));
             try {
-                results.addAll(sendRequest(request.build()));
+                results.addAll(sendRequest(origin, request.build()));
             } catch (IOException e) {
                 throw new IOException(
                         "Cannot check site " + site + " for open transactions: " + e.getMessage() + ".", e);
@@ -61,7 +61,8 @@ public record OpenTransactionWaiter(String site, CopyVerifier.Origin origin, Dur
         return results;
     }
 
-    private List<DigestResult> sendRequest(DigestRequest request) throws IOException {
+    /** Sends a request for high watermarks, and throws unless every range gets one. */
+    static List<DigestResult> sendRequest(CopyVerifier.Origin origin, DigestRequest request) throws IOException {
         DigestResponse response = origin.compareDigests(request);
         if (response.getResultsCount() != request.getRangesCount()) {
             throw new IOException(response.getError());

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -68,11 +69,29 @@ final class OriginDigests implements RangeReader.RecordHandler {
         try (RangeReader reader = readerFactory.apply(IsolationLevel.READ_COMMITTED)) {
             Map<TopicPartition, OffsetRange> ranges = reader.getLogRanges(digests.exportedRanges.keySet());
             ranges.replaceAll(digests::intersectWithRequest);
-            reader.readRanges(ranges, digests);
+            if (request.hasMinTimestampMs()) {
+                digests.searchTimestamp(reader, ranges, Math.max(0, request.getMinTimestampMs()));
+            } else {
+                reader.readRanges(ranges, digests);
+            }
         }
         return DigestResponse.newBuilder()
                 .addAllResults(states.stream().map(RangeState::buildResult).toList())
                 .build();
+    }
+
+    private void searchTimestamp(RangeReader reader, Map<TopicPartition, OffsetRange> ranges, long timestampMs) {
+        reader.listOffsets(Set.copyOf(ranges.keySet()), timestampMs)
+                .forEach((partition, lowerBound) -> ranges.computeIfPresent(
+                        partition,
+                        (unused, range) -> lowerBound < 0
+                                ? null
+                                : new OffsetRange(Math.max(range.firstOffset(), lowerBound), range.endOffset())));
+        reader.readRanges(ranges, (partition, record) -> {
+            boolean found = record.timestamp() >= timestampMs;
+            Objects.requireNonNull(exportedRanges.get(partition)).result.setTimestampFound(found);
+            return !found;
+        });
     }
 
     private void setHighWatermark(TopicPartition partition, OffsetRange log) {

@@ -80,7 +80,8 @@ public final class BrokerRangeReader implements RangeReader {
         eventLoop.close();
     }
 
-    private Map<TopicPartition, Long> listOffsets(Collection<TopicPartition> partitions, long timestampMs) {
+    @Override
+    public Map<TopicPartition, Long> listOffsets(Collection<TopicPartition> partitions, long timestampMs) {
         Map<TopicPartition, Long> offsets = new HashMap<>();
         eventLoop.execute(() -> partitions.forEach(partition -> reader.listOffset(
                 partition,

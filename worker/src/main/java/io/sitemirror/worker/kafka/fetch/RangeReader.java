@@ -22,6 +22,11 @@ public interface RangeReader extends AutoCloseable {
     /** Returns each partition's range from its log start to its last readable offset. */
     Map<TopicPartition, OffsetRange> getLogRanges(Collection<TopicPartition> partitions);
 
+    /** Returns a lower bound of each partition's first offset from {@code timestampMs} on: -1 if it has none, absent if unknown. */
+    default Map<TopicPartition, Long> listOffsets(Collection<TopicPartition> partitions, long timestampMs) {
+        return Map.of();
+    }
+
     /** Passes the records of {@code ranges} to {@code handler}, in offset order per partition. */
     void readRanges(Map<TopicPartition, OffsetRange> ranges, RecordHandler handler);
 
