@@ -1,6 +1,6 @@
 # An adoption skipped the first records of a recreated origin
 
-Fixed unless the remote topic is empty. **Found by** reading the documents.
+Partly fixed. **Found by** reading the documents.
 
 **Symptom.** An origin is recreated after MirrorMaker 2's last progress. Copying resumed at the old topic's offset, and skipped the new topic's records below it.
 
@@ -22,9 +22,10 @@ had deleted one record with a later timestamp.
 **Cost.** One more link round trip and up to 100 records per adopted partition, at each takeover until its first record is copied.
 
 **Older or equal timestamps.** If that record is not newer, `AdoptedRecordSearch` looks for it among all adopted ones, backwards, so a kill of MirrorMaker 2 does not matter.
-If none has its key, value and timestamp, the origin was recreated. Timestamps do not count under `LogAppendTime`, and in a compacted remote topic a tombstone or a superseded key proves nothing.
+If none has its key, value and timestamp, the origin was recreated. Timestamps do not count under `LogAppendTime`, and in a compacted remote topic a tombstone or a key with a newer record proves nothing. At first any record with that key counted, and an independent test lost 203 of 300 records.
 The two tests with such timestamps failed before. Cost: one local read of the whole partition if the record is absent. A topic is copied again by mistake, with `origin_recreated`, if a transform
 changed its records, or if retention deleted that record but not those that a killed MirrorMaker 2 wrote after it.
 
 **What remains.** A remote topic that retention has emptied has no evidence at all, and copying from the start would repeat the records of every origin that retains longer.
-`copiesARecreatedOriginFromItsStartIfRetentionHasEmptiedTheRemoteTopic` is expected to fail.
+`copiesARecreatedOriginFromItsStartIfRetentionHasEmptiedTheRemoteTopic` is expected to fail. So is `copiesTheEarlierRecordsOfAnOriginThatWasReloadedWithTheAdoptedOnes`, from the same
+independent test: both logs then equal those of one origin whose MirrorMaker 2 started at `latest` and was killed.

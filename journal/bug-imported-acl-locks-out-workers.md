@@ -19,5 +19,15 @@ so they are never exported, and are deleted with the pattern's last import. Ther
 
 **Test.** `TopicReconciliationIT.importedAclLeavesTheWorkersAccessInAClusterThatAllowsEveryone`, which failed before.
 
+**Two regressions**, found by an independent test of this fix (`WorkerGrantsTest`):
+
+| Symptom | Correction |
+|---|---|
+| Workers without authentication granted `User:ANONYMOUS` access from every host. A client that the origin refused read 100 of 100 records of the copy. | No grant to that principal, or to one that an import restricts by host. |
+| The operator later created the documented ACLs. Those that equalled a grant were revoked with it, and copying stopped. | Once an operator's ACLs cover the pattern or the workers, a grant stays. |
+
+**What remains.** Such workers are still locked out until they have their ACLs: a broker does not tell a client its address, and other clients can share it.
+`WorkerGrantsTest.keepsTheAccessOfUnauthenticatedWorkers` is expected to fail.
+
 **Cost and limits.** Five ACLs per imported topic pattern and one per group pattern, also for workers that are superusers, who look the same to themselves.
 One refused request per leader. All workers of a site need the same principal.

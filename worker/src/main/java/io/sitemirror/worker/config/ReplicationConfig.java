@@ -15,7 +15,8 @@ public record ReplicationConfig(
         int factor,
 
         @Setting(
-                description = "Mirrors the read ACLs of mirrored topics and groups. Never grants write access.",
+                description =
+                        "Mirrors the read ACLs of mirrored topics and groups. Never grants an application write access.",
                 defaultValue = "false")
         boolean syncAcls) {
     private static final int MAX_SHARDS = 4096;

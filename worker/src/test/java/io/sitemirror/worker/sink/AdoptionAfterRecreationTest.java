@@ -153,6 +153,35 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
                         .hasSize(208));
     }
 
+    @Test
+    void copiesARecreatedOriginWithTheKeysOfACompactedRemoteTopicFromItsStart() {
+        ByteBuffer key = ByteBuffer.allocate(1);
+        origin.appendRecords(
+                Collections.nCopies(208, new LogRecord(0, 100, key, ByteBuffer.allocate(1), new Header[0])));
+        copy.appendRecords(List.of(new LogRecord(0, 100, key, ByteBuffer.allocate(2), new Header[0])));
+        copy.compact(record -> record.offset() == 5);
+        setPrefix(201, 100);
+
+        runSink();
+
+        assertThat(target.getCopiedHeaders(0)).hasSize(208);
+    }
+
+    @Test
+    void copiesTheEarlierRecordsOfAnOriginThatWasReloadedWithTheAdoptedOnes() {
+        origin.appendRecords(createRecords(100, 50));
+        origin.appendRecords(createRecords(200, 100));
+
+        runSink();
+
+        expectFailure(
+                "adoption-after-recreation",
+                "earlier records",
+                () -> assertThat(copy.getRecordHistory())
+                        .as("earlier records")
+                        .anyMatch(record -> record.timestamp() == 50));
+    }
+
     private void setPrefix(long copyEndOffset, long maxTimestamp) {
         RemoteTopic topic = target.catalog.get().remoteTopics().get(SinkFixture.COPY);
         AdoptedPrefix prefix =

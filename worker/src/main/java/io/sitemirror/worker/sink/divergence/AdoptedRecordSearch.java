@@ -28,7 +28,7 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
     private long recordCount;
     private long markerCount;
     private long maxTimestamp = -1;
-    private boolean keyFound;
+    private boolean newerValueFound;
     private boolean contentFound;
     private boolean recordFound;
 
@@ -92,7 +92,7 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
                     record = records.readNext()) {
                 recordCount++;
                 if (Objects.equals(record.key(), expected.key())) {
-                    keyFound |= record.key() != null;
+                    newerValueFound |= record.key() != null && record.timestamp() > expected.timestamp();
                     if (Objects.equals(record.value(), expected.value())) {
                         contentFound = true;
                         // Kafka Connect replaces a missing timestamp with the current time.
@@ -111,7 +111,7 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
             openWindow(windowStartOffset);
         } else {
             boolean compacted = recordCount + markerCount < prefix.copyEndOffset() - logStartOffset;
-            finishSearch(recordCount > 0 && !(compacted && (keyFound || expected.value() == null)));
+            finishSearch(recordCount > 0 && !(compacted && (newerValueFound || expected.value() == null)));
         }
     }
 

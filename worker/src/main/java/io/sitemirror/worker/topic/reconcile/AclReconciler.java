@@ -38,7 +38,7 @@ final class AclReconciler {
     AclReconciler(ReconcilerContext context, Admin admin) {
         this.context = context;
         this.admin = admin;
-        workerGrants = new WorkerGrants(context.admin()::findPrincipal);
+        workerGrants = new WorkerGrants(context.site(), context.admin()::findPrincipal);
     }
 
     /** Runs one cycle, and returns the ACLs that the local site exports unless they cannot be read. */
@@ -65,9 +65,12 @@ final class AclReconciler {
                                         || (isDenial(entry.binding()) && existingAcls.contains(entry.binding()))))
                 .toList();
         Set<AclBinding> ownGrants = new HashSet<>();
-        for (ImportedAcl grant : workerGrants.findGrants(retainedAcls, operatorAcls)) {
+        for (ImportedAcl grant : workerGrants.findGrants(
+                retainedAcls,
+                importedAcls.values().stream().filter(workerGrants::isOwnGrant).toList(),
+                operatorAcls)) {
             ownGrants.add(grant.binding());
-            expectedAcls.putIfAbsent(grant.binding(), grant);
+            expectedAcls.put(grant.binding(), grant);
         }
         List<ImportedAcl> revokedAcls = importedAcls.values().stream()
                 .filter(entry -> !expectedAcls.containsKey(entry.binding()) && isRevocable(entry, exports))
@@ -179,7 +182,7 @@ final class AclReconciler {
     private boolean isRevocable(ImportedAcl entry, Map<String, SiteExports> exports) {
         SiteExports originExports = exports.getOrDefault(entry.originSite(), SiteExports.EMPTY);
         if (!isDenial(entry.binding())) {
-            return originExports.aclsListed();
+            return originExports.aclsListed() || workerGrants.isOwnGrant(entry);
         }
         // A group has the same name at every site, so several can have the same denial.
         return originExports.aclsUnfiltered()

@@ -6,13 +6,9 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +21,7 @@ import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,42 +34,63 @@ final class WorkerGrants {
     private static final List<AclOperation> GROUP_OPERATIONS = List.of(AclOperation.READ);
 
     /** Workers use each of these. If one has no ACL, they are superusers or the cluster allows everyone. */
-    private static final List<ResourcePattern> REQUIRED_RESOURCES = List.of(
+    static final List<ResourcePattern> REQUIRED_RESOURCES = List.of(
             new ResourcePattern(ResourceType.CLUSTER, Resource.CLUSTER_NAME, PatternType.LITERAL),
             new ResourcePattern(ResourceType.TOPIC, CatalogLog.TOPIC, PatternType.LITERAL),
             new ResourcePattern(ResourceType.TOPIC, GroupRecord.TOPIC, PatternType.LITERAL),
             new ResourcePattern(ResourceType.GROUP, GroupMembership.GROUP_ID, PatternType.LITERAL));
 
+    private final String site;
     private final Supplier<Optional<String>> principalLookup;
     private @Nullable String principal;
     private boolean lookedUp;
 
-    WorkerGrants(Supplier<Optional<String>> principalLookup) {
+    WorkerGrants(String site, Supplier<Optional<String>> principalLookup) {
+        this.site = site;
         this.principalLookup = principalLookup;
     }
 
-    /** Returns the grants that must accompany {@code imports}. {@code operatorAcls} are the existing ACLs that are not imported. */
-    List<ImportedAcl> findGrants(Collection<ImportedAcl> imports, Collection<AclBinding> operatorAcls) {
+    /** The catalog stores a grant as an import from the local site. */
+    boolean isOwnGrant(ImportedAcl entry) {
+        return entry.originSite().equals(site);
+    }
+
+    /** Returns the grants that must exist. {@code operatorAcls} are the existing ACLs that the workers did not create. */
+    List<ImportedAcl> findGrants(
+            Collection<ImportedAcl> imports,
+            Collection<ImportedAcl> storedGrants,
+            Collection<AclBinding> operatorAcls) {
         Set<ResourcePattern> restricted =
                 operatorAcls.stream().map(AclBinding::pattern).collect(Collectors.toSet());
+        // An operator's ACL that equals a stored grant leaves no trace, so the operator may rely on that grant.
         if (REQUIRED_RESOURCES.stream().allMatch(resource -> isCovered(resource, restricted))) {
-            return List.of();
+            return List.copyOf(storedGrants);
         }
-        Map<ResourcePattern, String> sitesByPattern = new HashMap<>();
-        imports.forEach(entry -> sitesByPattern.merge(
-                entry.binding().pattern(), entry.originSite(), BinaryOperator.minBy(Comparator.naturalOrder())));
-        sitesByPattern.keySet().removeIf(pattern -> isCovered(pattern, restricted));
-        String workerPrincipal = sitesByPattern.isEmpty() ? null : findPrincipal();
-        List<ImportedAcl> grants = new ArrayList<>();
-        if (workerPrincipal != null) {
-            sitesByPattern.forEach((pattern, site) -> {
+        List<ImportedAcl> grants = new ArrayList<>(storedGrants);
+        grants.removeIf(grant -> !isCovered(grant.binding().pattern(), restricted));
+        Set<ResourcePattern> patterns = imports.stream()
+                .map(entry -> entry.binding().pattern())
+                .filter(pattern -> !isCovered(pattern, restricted))
+                .collect(Collectors.toSet());
+        String workerPrincipal = patterns.isEmpty() ? null : findPrincipal();
+        if (workerPrincipal == null) {
+            return grants;
+        }
+        Set<ResourcePattern> restrictedByHost = imports.stream()
+                .map(ImportedAcl::binding)
+                .filter(acl -> acl.entry().principal().equals(workerPrincipal)
+                        && !acl.entry().host().equals("*"))
+                .map(AclBinding::pattern)
+                .collect(Collectors.toSet());
+        for (ResourcePattern pattern : patterns) {
+            if (!isCovered(pattern, restrictedByHost)) {
                 for (AclOperation operation :
                         pattern.resourceType() == ResourceType.TOPIC ? TOPIC_OPERATIONS : GROUP_OPERATIONS) {
                     AccessControlEntry entry =
                             new AccessControlEntry(workerPrincipal, "*", operation, AclPermissionType.ALLOW);
                     grants.add(new ImportedAcl(site, new AclBinding(pattern, entry)));
                 }
-            });
+            }
         }
         return grants;
     }
@@ -80,7 +98,11 @@ final class WorkerGrants {
     private @Nullable String findPrincipal() {
         if (!lookedUp) {
             try {
-                principal = principalLookup.get().orElse(null);
+                // A grant to the anonymous principal would open the resource to every unauthenticated client.
+                principal = principalLookup
+                        .get()
+                        .filter(name -> !name.equals(KafkaPrincipal.ANONYMOUS.toString()))
+                        .orElse(null);
             } catch (UnsupportedVersionException e) {
                 principal = null;
             }

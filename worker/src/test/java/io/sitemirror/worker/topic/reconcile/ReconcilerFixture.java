@@ -45,6 +45,7 @@ final class ReconcilerFixture implements AutoCloseable {
     private static final Map<String, String> BROKER_CONFIGS = Map.ofEntries(
             Map.entry("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer"),
             Map.entry("create.topic.policy.class.name", RestrictiveTopicPolicy.class.getName()),
+            Map.entry("principal.builder.class", WorkerPrincipalBuilder.class.getName()),
             Map.entry("log.initial.task.delay.ms", "0"),
             Map.entry("log.retention.check.interval.ms", "100"),
             Map.entry("min.insync.replicas", "2"),

@@ -413,7 +413,7 @@ class TopicReconciliationIT {
 
     @Test
     void namesTheOffsetsTopicIfItMayNotBeDescribed() {
-        AclBinding denial = createAcl(TOPIC, "__consumer_offsets", "ANONYMOUS", DENY, AclOperation.DESCRIBE);
+        AclBinding denial = createAcl(TOPIC, "__consumer_offsets", "worker", DENY, AclOperation.DESCRIBE);
         getResult(harbor.admin.createAcls(List.of(denial)).all());
         await().atMost(TIMEOUT)
                 .until(() -> !getResult(
@@ -516,7 +516,7 @@ class TopicReconciliationIT {
 
     @Test
     void reservesTheNameBeforeCreationAndRetriesADeniedCreation() {
-        AclBinding denial = createAcl(TOPIC, "north.denied", "ANONYMOUS", DENY, AclOperation.ALL);
+        AclBinding denial = createAcl(TOPIC, "north.denied", "worker", DENY, AclOperation.ALL);
         storeAcl(denial);
         exportTopic("denied", 1, Map.of());
         harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.denied"))
@@ -533,7 +533,7 @@ class TopicReconciliationIT {
         harbor.createTopic("secret", 1);
         harbor.runCyclesUntil(
                 () -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("secret"));
-        storeAcl(createAcl(TOPIC, "secret", "ANONYMOUS", DENY, AclOperation.ALL));
+        storeAcl(createAcl(TOPIC, "secret", "worker", DENY, AclOperation.ALL));
 
         harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("secret"))
                 .anyMatch(problem -> problem.fix().contains("Grant the workers")));
@@ -633,14 +633,14 @@ class TopicReconciliationIT {
             harbor.exports.put("north", new SiteExports(topics, Set.of(), true));
             waitForAcls("User:reader");
         }
-        harbor.runCyclesUntil(() -> assertThat(describeAcls("User:ANONYMOUS"))
+        harbor.runCyclesUntil(() -> assertThat(describeAcls("User:worker"))
                 .noneMatch(acl -> acl.pattern().name().contains("open")));
     }
 
     @Test
     void reportsATopicThatTheWorkersMayNotDescribe() {
         harbor.createTopic("hidden", 1);
-        storeAcl(createAcl(TOPIC, "hidden", "ANONYMOUS", DENY, AclOperation.ALL));
+        storeAcl(createAcl(TOPIC, "hidden", "worker", DENY, AclOperation.ALL));
         harbor.createTopic("visible", 1);
 
         harbor.runCyclesUntil(
@@ -733,11 +733,7 @@ class TopicReconciliationIT {
     @Test
     void checkFailsIfTransactionalIdsMayOnlyBeDescribed() throws InterruptedException {
         AclBinding grant = createAcl(
-                ResourceType.TRANSACTIONAL_ID,
-                "__sitemirror.permission-check",
-                "ANONYMOUS",
-                ALLOW,
-                AclOperation.DESCRIBE);
+                ResourceType.TRANSACTIONAL_ID, "__sitemirror.permission-check", "worker", ALLOW, AclOperation.DESCRIBE);
         storeAcl(grant);
         try {
             assertThat(runCheck("harbor", "")).contains("lacks WRITE on transactional ID prefix");
