@@ -13,6 +13,8 @@ It needs no stored field, so a successor that replays the commit derives the gap
 The test then showed an older bug. A checkpoint with a gap does not displace the local one, and `TranslationPlanner` kept a former local commit as `local` without
 translating the other. `failover` was then `ready` with 0 repeats. `TranslationSelector` now lists the local one first, so that both are compared.
 
+An independent test of this fix found a regression: a forward reset at the raised site got the gap too, so the other sites ignored it. Such a reset now gets none from `RaisedStartGaps`.
+
 **Tests.** `RaisedStartTest`. The oracle of `PositionSimulationTest` required the skip in 20 of 1,000 seeds; its lower bound now stops at the first record that a raised start passed.
 
 **Cost.** After a failback, the group repeats what it read at the target, and `failover` reports `diverged`. That also happens if retention deletes records between a consumer's first fetch and its first commit.

@@ -84,6 +84,41 @@ class RaisedStartTest {
                 () -> assertThat(fetchIndex("north")).isEqualTo(20));
     }
 
+    @ParameterizedTest
+    @CsvSource({"45, 50", "35, 10"})
+    void onlyAForwardResetPassesTheDeletedRecords(int resetIndex, int expectedIndex) {
+        commitAndWait("north", 10);
+        deleteRecordsBefore("harbor", 30);
+        commitAndWait("harbor", 40);
+
+        resetAtHarbor(resetIndex);
+        commitAndWait("harbor", 50);
+
+        assertThat(fetchIndex("north")).isEqualTo(expectedIndex);
+        assertThat(fetchIndex("east")).isEqualTo(expectedIndex);
+    }
+
+    @Test
+    void otherSitesFollowAResetOfARaisedPosition() {
+        commitAndWait("harbor", 5);
+        commitAndWait("north", 10);
+        deleteRecordsBefore("harbor", 30);
+
+        resetAtHarbor(45);
+        commitAndWait("harbor", 50);
+
+        assertThat(fetchIndex("north")).isEqualTo(50);
+        assertThat(fetchIndex("east")).isEqualTo(50);
+    }
+
+    private void resetAtHarbor(int index) {
+        NumberedLog log = mesh.getSite("harbor").findLog(PARTITION);
+        mesh.getSite("harbor")
+                .coordinator
+                .commitOffset(GROUP, log.partition, new OffsetAndMetadata(log.toOffset(index)));
+        mesh.advanceSeconds(30);
+    }
+
     private void deleteRecordsBefore(String site, int index) {
         NumberedLog log = mesh.getSite(site).findLog(PARTITION);
         log.log.deleteRecordsBefore(log.getEntry(index).offset());

@@ -146,8 +146,24 @@ public final class CommitConverter {
             return converted;
         }
         List<Checkpoint> previous = listPreviousCheckpoints(position);
+        if (isForwardReset(commit, converted, previous) && offset > offsets.findLogStart(partition)) {
+            return converted;
+        }
         return new RaisedStartGaps(offsets, partition, previous, previous.contains(own) ? own : null)
                 .addGaps(converted, offset);
+    }
+
+    /** Such a reset passes the unread records on purpose. */
+    private static boolean isForwardReset(
+            PositionState.LocalCommit commit, ConvertedCommit converted, List<Checkpoint> previous) {
+        return commit.leaderEpoch() < 0
+                && previous.stream()
+                        .allMatch(checkpoint -> !checkpoint
+                                        .version()
+                                        .lineage()
+                                        .includes(commit.version().lineage())
+                                && checkpoint.position().offset()
+                                        < converted.position().offset());
     }
 
     /** Returns the checkpoints that were current before the unconverted commit, except seeds in the current topic. */
