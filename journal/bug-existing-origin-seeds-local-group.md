@@ -12,3 +12,6 @@ Making them ordinary seeds was rejected, because `failover` would take the topic
 **Test.** `SeedingTest.originThatIsOlderThanTheGroupIsSeededOnlyAtOtherSites`; both cases failed before.
 
 **Cost.** One stored flag. A worker of a6ff76c ignores it, and commits the seed as before.
+
+**A bug of that fix.** If the group then subscribed to that idle topic, `failover` exited with 0 although the target would deliver those records (seeds 24591, 67591 and 68878 of the position simulation).
+The target took the topic for unread. The source's report of an inexact seed now counts by itself. The test is `failoverReportsTheSeedOfAnIdleTopicThatWasInferredBeforeItsSubscription`.

@@ -32,3 +32,5 @@ The test is `ownRewindThatAnotherSiteContinuedSurvivesTheLossOfTheStatesTail`.
 **What remains.** A consumer that commits at a restored site before the return continues from the restored offset, even if a lost rewind was below it.
 If a site's commits are compacted too and the group has moved on, the last one looks like an independent start, and is reported as a conflict.
 A restored origin keeps its own offset, and repeats what the group had left unread at the backup.
+A rewind to exactly the offset of the site's last translation is taken for that translation's source, and is lost (seed 30259). The site's log is the same as if it had started on that rewind.
+No fix of these four was attempted. `StateLossTest` has an expected failure for each.

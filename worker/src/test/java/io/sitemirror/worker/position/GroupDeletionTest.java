@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -288,6 +289,22 @@ class GroupDeletionTest extends CommitScenario {
         mesh.advanceSeconds(10);
 
         assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(100);
+    }
+
+    @Test
+    void groupWhoseOnlyTopicWasDeletedIsSeededInANewOrigin() {
+        TopicCatalog catalog = east.catalog.get();
+        east.catalog.set(new TopicCatalog(true, Map.of(), catalog.remoteTopics(), Map.of()));
+        deleteTopicAtNorth();
+
+        east.catalog.set(new TopicCatalog(
+                true, catalog.exportedTopics(), east.catalog.get().remoteTopics(), Map.of()));
+        mesh.advanceSeconds(10);
+
+        KnownBug.expectFailure(
+                "deleted-topic-last-position",
+                "but was: -1L",
+                () -> assertThat(east.fetchPosition(GROUP, "east")).isZero());
     }
 
     private void deleteTopicAtNorth() {

@@ -220,6 +220,23 @@ class SeedingTest extends PositionScenario {
         assertThat(east.fetchPosition(GROUP, "east")).isZero();
     }
 
+    /** The group started at the end of Harbor's idle topic, whose 1,000 records it would receive at East. */
+    @Test
+    void failoverReportsTheSeedOfAnIdleTopicThatWasInferredBeforeItsSubscription() {
+        north.joinGroup("other", CommitScenario.ORIGINS);
+        CommitScenario.ORIGINS.forEach(origin -> north.commitPosition("other", origin, 5));
+        mesh.advanceSeconds(5);
+        north.joinGroup("other", SimulatedMesh.SITE_NAMES);
+        mesh.advanceSeconds(5);
+        north.leaveGroup("other");
+        mesh.advanceSeconds(5);
+
+        boolean succeeded =
+                new SimulatedCommands(mesh, report -> {}).runFailover(east, "other", Duration.ofSeconds(15));
+
+        assertThat(succeeded).isFalse();
+    }
+
     @Test
     void seedsAPartitionThatIsAddedToASeededTopic() {
         TopicCatalog catalog = east.catalog.get();

@@ -332,6 +332,21 @@ class StateLossTest extends CommitScenario {
                 () -> assertThat(harbor.getProblemKinds()).isEmpty());
     }
 
+    @Test
+    void rewindToTheOffsetOfAnEarlierTranslationSurvivesTheLossOfTheState() {
+        commitAndWait(east, 120);
+        east.killWorkers();
+        commitAndWait(harbor, 100);
+
+        deleteState(east, false);
+        mesh.advanceSeconds(15);
+
+        KnownBug.expectFailure(
+                "lost-site-state",
+                "but was: 120L",
+                () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(100));
+    }
+
     private Backup commitAndBackUp(SimulatedSite site, long offset) {
         commitAndWait(site, offset);
         mesh.advanceSeconds(12);

@@ -307,6 +307,11 @@ public record FailoverAssessment(
     }
 
     private static boolean hasInexactSeeds(GroupSummary local, List<GroupSummary> remotes) {
+        // Only a source knows that the group has subscribed to the topic of an inferred seed. Former releases list no
+        // topics.
+        if (remotes.stream().anyMatch(remote -> remote.getListsMirroredTopics() && !remote.getSeedsExact())) {
+            return true;
+        }
         return (hasPositions(local, TranslationState.SEEDED) || local.getResetPolicyApplies())
                 && !(local.getSeedsExact() && remotes.stream().allMatch(GroupSummary::getSeedsExact));
     }
