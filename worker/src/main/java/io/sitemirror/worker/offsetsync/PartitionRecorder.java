@@ -3,6 +3,7 @@ package io.sitemirror.worker.offsetsync;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import java.util.List;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ public interface PartitionRecorder {
 
     /** Returns the copy offsets of the recent calls of {@link #recordStart}, also by earlier owners. */
     List<Long> getSegmentStartOffsets();
+
+    /** Returns whether a recent call of {@link #recordStart} had {@code originTopicId}. */
+    boolean hasSegmentOf(Uuid originTopicId);
 
     /** Returns all that has been recorded, also by earlier owners. */
     MappedRecords getMap();

@@ -278,6 +278,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 position = records.block().nextPosition();
                 recorder.recordProgress(position);
             } else if (entry instanceof Discontinuity discontinuity) {
+                reportReturnedTopic(discontinuity.position(), recorder);
                 position = discontinuity.position();
                 lastCopiedRecord = discontinuity.lastRecord();
                 if (discontinuity.recordsLost()) {
@@ -395,6 +396,14 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     @Override
     public long getCopiedOffset() {
         return position == null ? -1 : position.offset();
+    }
+
+    private void reportReturnedTopic(OriginPosition start, PartitionRecorder recorder) {
+        if (position != null && !position.topicId().equals(start.topicId()) && recorder.hasSegmentOf(start.topicId())) {
+            problems.reportDuplicates(
+                    "The origin has returned to its earlier topic ID %s, as after a restore. Its records are copied again from offset %d on."
+                            .formatted(start.topicId(), start.offset()));
+        }
     }
 
     private void addEntry(Entry entry) {

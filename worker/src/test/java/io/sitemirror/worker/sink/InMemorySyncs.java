@@ -17,6 +17,7 @@ import io.sitemirror.worker.runtime.Cancellable;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,6 +27,7 @@ import java.util.function.IntFunction;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
 
 /** Offset syncs that are stored immediately, and that keep every recorded append for comparison with the log. */
 final class InMemorySyncs {
@@ -35,6 +37,7 @@ final class InMemorySyncs {
     boolean restoresTrailingProgress;
 
     private final Map<TopicIdPartition, List<Long>> segmentStarts = new ConcurrentHashMap<>();
+    private final Set<Map.Entry<TopicIdPartition, Uuid>> startedOrigins = ConcurrentHashMap.newKeySet();
     private final Map<TopicIdPartition, Progress> progress = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, Map<Long, Long>> appends = new ConcurrentHashMap<>();
 
@@ -163,6 +166,11 @@ final class InMemorySyncs {
         }
 
         @Override
+        public boolean hasSegmentOf(Uuid originTopicId) {
+            return startedOrigins.contains(Map.entry(partition, originTopicId));
+        }
+
+        @Override
         public List<Long> getSegmentStartOffsets() {
             return segmentStarts.computeIfAbsent(partition, unused -> new CopyOnWriteArrayList<>());
         }
@@ -170,6 +178,7 @@ final class InMemorySyncs {
         @Override
         public void recordStart(OriginPosition start) {
             getSegmentStartOffsets().add(copyEndOffset);
+            startedOrigins.add(Map.entry(partition, start.topicId()));
             progress.put(partition, new Progress(copyEndOffset, start, false));
         }
 

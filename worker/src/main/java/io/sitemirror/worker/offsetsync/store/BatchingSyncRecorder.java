@@ -32,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -313,6 +314,12 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         @Override
         public long getStreamStartOffset() {
             return builder.getStreamStartOffset();
+        }
+
+        @Override
+        public boolean hasSegmentOf(Uuid originTopicId) {
+            return getMap().segments().stream()
+                    .anyMatch(segment -> segment.start().topicId().equals(originTopicId));
         }
 
         @Override
