@@ -19,4 +19,10 @@ An independent test of this fix found a regression: a forward reset at the raise
 
 **Cost.** After a failback, the group repeats what it read at the target, and `failover` reports `diverged`. That also happens if retention deletes records between a consumer's first fetch and its first commit.
 
-**Open.** Records that are deleted between two commits at one site get no gap, because the consumer may have read them.
+## Open
+
+| Case without a gap | State | Expected failure in `RaisedStartTest` |
+|---|---|---|
+| Records are deleted between two commits at one site | The commits equal those of a consumer that has read them. | `otherSitesKeepTheUnreadRecordsThatTheGroupsOwnSiteDeleted` |
+| The first commit comes within 5 s of the deletion, while the log start is cached | An attempt made each run's first commit wait for a lookup of the log start. It passed this test, but seeds 62 and 433 of `PositionSimulationTest` then failed, with a false rewind after a compaction and a refused failover. Whether the wait caused them or only changed the histories was not determined, so it was not kept. | `startDirectlyAfterTheDeletionHasItsGap` |
+| The raised position is a seed | Not attempted. A gap from each seed would also hold groups that chose `latest`. | None |

@@ -111,6 +111,23 @@ class RaisedStartTest {
         assertThat(fetchIndex("east")).isEqualTo(50);
     }
 
+    @ParameterizedTest
+    @CsvSource({"north, harbor", "harbor, north"})
+    void startDirectlyAfterTheDeletionHasItsGap(String source, String target) {
+        commitAndWait(source, 10);
+        NumberedLog log = mesh.getSite(target).findLog(PARTITION);
+        mesh.advanceSeconds(2);
+        log.log.deleteRecordsBefore(log.getEntry(30).offset());
+        mesh.advanceSeconds(1);
+
+        commitAndWait(target, 40);
+
+        KnownBug.expectFailure(
+                "raised-start-passes-records",
+                "but was: 40",
+                () -> assertThat(fetchIndex(source)).isEqualTo(10));
+    }
+
     private void resetAtHarbor(int index) {
         NumberedLog log = mesh.getSite("harbor").findLog(PARTITION);
         mesh.getSite("harbor")
