@@ -129,6 +129,40 @@ The seeds are those of 5e3f8e6. "After" is a rerun of the failing seeds on that 
 Keeping a position's pending time until its latest checkpoint is translated lowered 223 violations of `REPORTED_AGE` to 222.
 It was rejected, because the age would grow without bound while commits outpace lookups.
 
+## Later runs of 100,000 seeds
+
+The later run has four exemptions fewer: the wait for the cached log start, similar topics of classic groups, a takeover before a copy's deletion, and exit code 0 during an open translation.
+It ran on 644167b3 before that was rebased.
+
+| Oracle | 59b552db | Later | What remains |
+|---|---|---|---|
+| `NO_SKIP` | 0 | 0 | |
+| `NO_SKIP_AT_LATEST` | 6 | 0 | Seed 60009 of the first run is open: the pattern was compacted before any worker read it |
+| `REWIND_KEPT` | 3 | 2 | 30259 is [a lost state](bug-lost-site-state.md). In 93401, a takeover waits for a broker's failover, and the rewind is 0.5 s late. 85594 and 88336 of the first run are [ambiguous](bug-ambiguous-histories.md). |
+| `FAILOVER_SUCCESS` | 15 | 3 | [Fixed since](bug-existing-origin-seeds-local-group.md) |
+| `WITHIN_LOG` | 1 | 2 | A copy is deleted and recreated during one translation, which is corrected within 0.7 s (13410, 16530). No fix was attempted. |
+| `NO_FALSE_CONFLICT` | 50 | 1 | A reset of a translation whose source a lost state could not confirm (75196) |
+| `MEMBERS_KEEP_OFFSETS` | 10 | 10 | The five that were examined have [a coordinator's failover near a takeover](bug-live-member-replaced.md) |
+| `STATE_ISOLATION`, `BROKER_ISOLATION` | 404, 9 | 38, 4 | Not traced; rewinds and seeds still wait for the state |
+| `BOUNDED_REPEATS` | 31 | 58 | Of 14, nine have a client that keeps its first epoch, two are held before records that retention deleted unread, one lost its lineage with the state, and two are unexplained |
+| `REPORTED_AGE`, `REPORTED_STATE` | 43, 14 | 88, 15 | Not traced; see seeds 111 and 475 above |
+| `FAILOVER_COMPLETES` | 61 | 46 | Not traced |
+| Any | 595 | 201 | |
+
+The other exemptions were removed one at a time, for 1,000 seeds. These failed in addition:
+
+| Exemption | Seeds |
+|---|---|
+| A first, backward or epoch-less commit may be a rewind | 1, 29, 0 |
+| Compaction may hide a rewind | 22 |
+| A commit over an unread translation is a seek; it may cause a conflict | 4; 0 |
+| A conflict discards the bounds | 41 |
+| A start without an offset | 61 |
+| Retention keeps the last record | 0 |
+| Records that retention deleted count as processed | 8 |
+
+Those with 0 stay, because their bugs are open or their result is documented.
+
 ## What the oracles excuse
 
 - A commit that replaces a translation which its `assign()` consumer never read counts as a seek, and may cause a conflict.
