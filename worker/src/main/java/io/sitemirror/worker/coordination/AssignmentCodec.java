@@ -58,7 +58,8 @@ final class AssignmentCodec {
                 .setAssignmentGeneration(member.generation())
                 .setJoinedGeneration(joinedGeneration)
                 .setCapacityPercent(member.capacityPercent())
-                .setDisconnected(member.disconnected());
+                .setDisconnected(member.connectivityPenalty() == ConnectivityMonitor.DISCONNECTED_PENALTY)
+                .setConnectivityPenalty(member.connectivityPenalty());
         member.ownedShards().forEach((pool, shards) -> message.putOwnedShards(pool, encodeIndexes(shards)));
         if (member.ownedShards().isEmpty()) {
             message.setAssignmentGeneration(UPGRADE_CLAIM_GENERATION)
@@ -81,7 +82,9 @@ final class AssignmentCodec {
                     starting ? 0 : message.getAssignmentGeneration(),
                     ownedShards,
                     message.hasCapacityPercent() ? message.getCapacityPercent() : WarmUp.FULL_CAPACITY_PERCENT,
-                    message.getDisconnected());
+                    message.getDisconnected()
+                            ? ConnectivityMonitor.DISCONNECTED_PENALTY
+                            : message.getConnectivityPenalty());
         } catch (IllegalArgumentException e) {
             throw new IOException("Invalid member metadata: " + e.getMessage(), e);
         }

@@ -7,20 +7,25 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Decides whether this worker is disconnected: it cannot reach a site that a local peer reaches, it reaches no worker at
- * all, or it reaches no local one although leases need that. Such a worker
+ * Computes a penalty for the connections that this worker lacks, which {@link ShardAssignor} compares. Such a worker
  * still reaches the group coordinator, so after an eviction it would rejoin and stall the same shards again.
+ *
+ * <p>A worker that needs a local peer and reaches none cannot tell whether the fault is its own. Its penalty is therefore
+ * only 1 plus the number of unreachable sites.
  */
 final class ConnectivityMonitor {
+    /** The worker cannot reach a site that a local peer reaches, or it reaches no worker at all. */
+    static final int DISCONNECTED_PENALTY = Integer.MAX_VALUE;
+
     /** Longer than the workers of a wide site need to connect one after another. */
     private static final int CHANGE_DELAY_TICKS = 80;
 
     private volatile Set<String> sitesReachableByAnyWorker = Set.of();
-    private boolean disconnected;
+    private int penalty;
     private int contradictingTicks;
 
-    boolean isDisconnected() {
-        return disconnected;
+    int getPenalty() {
+        return penalty;
     }
 
     /** Returns whether this worker or a peer reaches {@code site}. This method is thread-safe. */
@@ -36,11 +41,16 @@ final class ConnectivityMonitor {
         Set<String> sites = new HashSet<>(reachableSites);
         peerHeartbeats.forEach(heartbeat -> sites.addAll(heartbeat.getReachableSitesList()));
         sitesReachableByAnyWorker = sites;
-        boolean lacksConnection = (peerHeartbeats.isEmpty() && (needsLocalPeer || reachableSites.isEmpty()))
-                || sites.stream().anyMatch(site -> otherSites.contains(site) && !reachableSites.contains(site));
-        contradictingTicks = lacksConnection == disconnected ? 0 : contradictingTicks + 1;
+        int currentPenalty = 0;
+        if ((peerHeartbeats.isEmpty() && reachableSites.isEmpty())
+                || sites.stream().anyMatch(site -> otherSites.contains(site) && !reachableSites.contains(site))) {
+            currentPenalty = DISCONNECTED_PENALTY;
+        } else if (peerHeartbeats.isEmpty() && needsLocalPeer) {
+            currentPenalty = 1 + otherSites.size() - reachableSites.size();
+        }
+        contradictingTicks = currentPenalty == penalty ? 0 : contradictingTicks + 1;
         if (contradictingTicks == CHANGE_DELAY_TICKS) {
-            disconnected = lacksConnection;
+            penalty = currentPenalty;
             contradictingTicks = 0;
         }
     }

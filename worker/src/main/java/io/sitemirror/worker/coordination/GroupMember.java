@@ -67,7 +67,7 @@ final class GroupMember {
     private Set<String> joinedOrigins = Set.of();
     private int evaluatedCapacityPercent;
     private long reachableUntilNanos;
-    private boolean disconnected;
+    private int connectivityPenalty;
     private boolean heartbeatInFlight;
     private boolean heartbeatOutdated;
     private boolean syncInFlight;
@@ -102,7 +102,7 @@ final class GroupMember {
         evaluatedCapacityPercent = context.capacityPercent().getAsInt();
         byte[] metadata = AssignmentCodec.encodeMember(
                 Member.of(context.self(), joinedOrigins, assignment)
-                        .withCapacity(evaluatedCapacityPercent, disconnected),
+                        .withCapacity(evaluatedCapacityPercent, connectivityPenalty),
                 generation);
         Consumer<byte[]> sendJoinRequest = ignoreIfStale(bytes ->
                 protocol.joinGroup(memberId, bytes, ignoreIfStale(this::onJoined), ignoreIfStale(this::onFailure)));
@@ -186,15 +186,14 @@ final class GroupMember {
     }
 
     /** Starts a rebalance if the value has changed. It is ignored during a rebalance, so the caller repeats it. */
-    void setDisconnected(boolean lacksConnections) {
-        boolean newDisconnected =
-                lacksConnections && assignment != null && assignment.workers().size() > 1;
-        if (state == State.STABLE && disconnected != newDisconnected) {
+    void setConnectivityPenalty(int penalty) {
+        int newPenalty = assignment != null && assignment.workers().size() > 1 ? penalty : 0;
+        if (state == State.STABLE && connectivityPenalty != newPenalty) {
             LOG.info(
-                    newDisconnected
-                            ? "Giving up all shards, because other workers have connections that this one lacks"
+                    newPenalty > 0
+                            ? "Giving up all shards, provided that other workers have connections that this one lacks"
                             : "Accepting shards again");
-            disconnected = newDisconnected;
+            connectivityPenalty = newPenalty;
             joinGroup();
         }
     }

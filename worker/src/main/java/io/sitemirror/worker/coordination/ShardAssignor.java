@@ -31,8 +31,8 @@ final class ShardAssignor {
      * @param generation the generation in which it had {@code ownedShards}
      * @param ownedShards shard indexes by pool name
      * @param capacityPercent the percentage of an equal share that it can take over from running workers
-     * @param disconnected the verdict of its {@link ConnectivityMonitor}; it then gets no shards, unless most workers
-     *     are disconnected, whose load the others could not carry
+     * @param connectivityPenalty the result of its {@link ConnectivityMonitor}. It gets no shards if at least half of the
+     *     workers have a lower one; fewer could not carry the load.
      */
     record Member(
             WorkerInfo worker,
@@ -40,11 +40,11 @@ final class ShardAssignor {
             int generation,
             Map<String, List<Integer>> ownedShards,
             int capacityPercent,
-            boolean disconnected) {
+            int connectivityPenalty) {
         /** Describes {@code worker} as the owner of what it has in {@code assignment}, at full capacity. */
         static Member of(WorkerInfo worker, Set<String> origins, @Nullable SiteAssignment assignment) {
             if (assignment == null) {
-                return new Member(worker, origins, 0, Map.of(), WarmUp.FULL_CAPACITY_PERCENT, false);
+                return new Member(worker, origins, 0, Map.of(), WarmUp.FULL_CAPACITY_PERCENT, 0);
             }
             Map<String, List<Integer>> ownedShards = new TreeMap<>();
             ShardPools.getOwners(assignment)
@@ -54,12 +54,11 @@ final class ShardAssignor {
                                     .filter(shard -> owners.get(shard).equals(worker))
                                     .boxed()
                                     .toList()));
-            return new Member(
-                    worker, origins, assignment.generation(), ownedShards, WarmUp.FULL_CAPACITY_PERCENT, false);
+            return new Member(worker, origins, assignment.generation(), ownedShards, WarmUp.FULL_CAPACITY_PERCENT, 0);
         }
 
-        Member withCapacity(int percent, boolean isDisconnected) {
-            return new Member(worker, origins, generation, ownedShards, percent, isDisconnected);
+        Member withCapacity(int percent, int penalty) {
+            return new Member(worker, origins, generation, ownedShards, percent, penalty);
         }
     }
 
@@ -70,9 +69,9 @@ final class ShardAssignor {
 
     static SiteAssignment assignShards(
             String site, int generation, SiteIdentity identity, Collection<Member> unsortedMembers) {
-        List<Member> members = unsortedMembers.stream()
+        List<Member> members = breakConnectivityTie(unsortedMembers.stream()
                 .sorted(Comparator.comparing(member -> member.worker().address().toString()))
-                .toList();
+                .toList());
         ShardAssignor assignor = new ShardAssignor();
         assignor.addPool(ShardPools.SOURCE, identity.shardCount(), members);
         members.stream()
@@ -86,9 +85,12 @@ final class ShardAssignor {
                                 .filter(member -> member.origins().contains(origin))
                                 .toList()));
         assignor.addPool(ShardPools.POSITION, identity.positionShardCount(), members);
+        int medianPenalty = getMedianPenalty(members);
         // A leader of the first release shortens the retention of copies.
         List<Member> upgradedMembers = members.stream()
-                .filter(member -> !member.worker().isLegacy() && !member.disconnected())
+                .filter(member -> !member.worker().isLegacy()
+                        && member.connectivityPenalty() <= medianPenalty
+                        && member.connectivityPenalty() != ConnectivityMonitor.DISCONNECTED_PENALTY)
                 .toList();
         boolean hasLegacyMember =
                 members.stream().anyMatch(member -> member.worker().isLegacy());
@@ -117,14 +119,38 @@ final class ShardAssignor {
                 : (int) Math.ceil((double) shardCount * capacityPercent / (WarmUp.FULL_CAPACITY_PERCENT * workerCount));
     }
 
-    private void addPool(String name, int shardCount, List<Member> eligibleMembers) {
-        List<Member> connectedMembers = eligibleMembers.stream()
-                .filter(member -> !member.disconnected())
+    /** Only the leader of two workers that cannot reach each other has a lease, so this raises the other's equal penalty. */
+    private static List<Member> breakConnectivityTie(List<Member> members) {
+        int penalty = members.get(0).connectivityPenalty();
+        if (members.size() != 2
+                || penalty != members.get(1).connectivityPenalty()
+                || penalty == 0
+                || penalty == ConnectivityMonitor.DISCONNECTED_PENALTY) {
+            return members;
+        }
+        Member leader = members.stream()
+                .filter(member -> member.ownedShards()
+                        .getOrDefault(ShardPools.LEADER, List.of())
+                        .contains(0))
+                .max(Comparator.comparingInt(Member::generation))
+                .orElse(members.get(0));
+        return members.stream()
+                .map(member ->
+                        member.equals(leader) ? member : member.withCapacity(member.capacityPercent(), penalty + 1))
                 .toList();
-        Pool pool = new Pool(
-                name,
-                shardCount,
-                2 * connectedMembers.size() < eligibleMembers.size() ? eligibleMembers : connectedMembers);
+    }
+
+    /** Returns the lower median. */
+    private static int getMedianPenalty(List<Member> members) {
+        return members.stream().mapToInt(Member::connectivityPenalty).sorted().toArray()[(members.size() - 1) / 2];
+    }
+
+    private void addPool(String name, int shardCount, List<Member> eligibleMembers) {
+        int medianPenalty = getMedianPenalty(eligibleMembers);
+        List<Member> connectedMembers = eligibleMembers.stream()
+                .filter(member -> member.connectivityPenalty() <= medianPenalty)
+                .toList();
+        Pool pool = new Pool(name, shardCount, connectedMembers);
         pool.retainOwnedShards();
         pools.add(pool);
     }

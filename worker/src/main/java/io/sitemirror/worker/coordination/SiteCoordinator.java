@@ -81,16 +81,16 @@ final class SiteCoordinator {
             connectivity.onTick(
                     remoteSites.keySet(), getReachableSites(), failureDetector.getHeartbeats(), needsLocalPeer());
         }
-        member.setDisconnected(connectivity.isDisconnected());
+        member.setConnectivityPenalty(connectivity.getPenalty());
         announceState();
         heartbeatAnnouncer.sendToAll();
     }
 
-    /** A link's owner leases to its own workers, and only a local worker may relay that. Of two workers, the leader stays. */
+    /** A link's owner leases to its own workers, and only a local worker may relay that. */
     private boolean needsLocalPeer() {
         SiteAssignment assignment = member.getAssignment();
         return assignment != null
-                && (assignment.workers().size() > 2 || !assignment.leader().equals(context.self()))
+                && assignment.workers().size() > 1
                 && context.config().get().links().values().stream()
                         .anyMatch(link -> link.site().equals(context.site()));
     }

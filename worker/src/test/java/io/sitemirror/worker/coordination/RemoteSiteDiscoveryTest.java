@@ -12,6 +12,7 @@ import java.util.function.IntSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RemoteSiteDiscoveryTest {
@@ -171,6 +172,37 @@ class RemoteSiteDiscoveryTest {
         deployment.network.healAll();
         deployment.advanceMillis(25_000);
         assertThat(north.getAssignment().positionOwners().stream().distinct()).hasSize(workerCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void workerThatReachesMoreSitesGetsAllShardsOfASplitPair(boolean leaderIsolated, boolean cutFromAllSites) {
+        Site east = deployment.addSite("east", 1);
+        north.config.set(TestConfigs.createThreeSites(NORTH_LINK));
+        north.getWorker(2).process().kill();
+        deployment.waitUntilConverged();
+        deployment.network.cut(north.getAddress(0), north.getAddress(1));
+        // The mutual evictions can change the leader.
+        deployment.advanceMillis(5_000);
+        WorkerInfo leader = north.getAssignment().leader();
+        WorkerInfo isolated = north.getAssignment().workers().stream()
+                .filter(worker -> worker.equals(leader) == leaderIsolated)
+                .findFirst()
+                .orElseThrow();
+        deployment.network.cut(isolated.address(), harbor.getAddress(0));
+        if (cutFromAllSites) {
+            deployment.network.cut(isolated.address(), east.getAddress(0));
+        }
+
+        for (int checkCount = 0; checkCount < 4; checkCount++) {
+            deployment.advanceMillis(25_000);
+            assertThat(ShardPools.getOwners(north.getAssignment()).values())
+                    .noneMatch(owners -> owners.contains(isolated));
+        }
+
+        deployment.network.healAll();
+        deployment.advanceMillis(25_000);
+        assertThat(north.getAssignment().positionOwners().stream().distinct()).hasSize(2);
     }
 
     @Test

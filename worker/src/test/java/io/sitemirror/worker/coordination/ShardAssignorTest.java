@@ -138,7 +138,9 @@ class ShardAssignorTest {
         List<WorkerInfo> workers = createWorkers(3);
         List<Member> members = workers.stream()
                 .map(worker -> Member.of(worker, ORIGINS, null)
-                        .withCapacity(WarmUp.FULL_CAPACITY_PERCENT, !worker.equals(workers.get(0))))
+                        .withCapacity(
+                                WarmUp.FULL_CAPACITY_PERCENT,
+                                worker.equals(workers.get(0)) ? 0 : ConnectivityMonitor.DISCONNECTED_PENALTY))
                 .toList();
 
         assertBalanced(
