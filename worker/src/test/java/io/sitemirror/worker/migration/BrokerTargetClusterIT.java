@@ -1,5 +1,6 @@
 package io.sitemirror.worker.migration;
 
+import static io.sitemirror.worker.testing.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.config.MirrorMakerConnector;
@@ -7,13 +8,17 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.TestTopics;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
@@ -66,9 +71,34 @@ class BrokerTargetClusterIT {
         }
     }
 
+    @Test
+    void listedConnectorRunsWhileItsGroupHasAMember() throws Exception {
+        EmbeddedKafka kafka = EmbeddedKafka.getShared();
+        String topic = "listed-connector-input";
+        Map<String, Object> properties = new HashMap<>(kafka.getClientProperties());
+        properties.put("group.id", "listed-connect-cluster");
+        try (Admin admin = kafka.createAdmin();
+                KafkaConsumer<String, String> member =
+                        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
+            BrokerTargetCluster cluster = new BrokerTargetCluster(
+                    admin, new KafkaClients(kafka.getClientProperties()), BrokerTargetClusterIT::getConnector);
+            TestTopics.createTopic(admin, topic, 1);
+            member.subscribe(List.of(topic));
+            waitUntil(() -> {
+                member.poll(Duration.ofMillis(100));
+                assertThat(member.assignment()).isNotEmpty();
+            });
+            assertThat(cluster.isMirrorMakerRunning("north")).isTrue();
+
+            member.unsubscribe();
+
+            waitUntil(() -> assertThat(cluster.isMirrorMakerRunning("north")).isFalse());
+        }
+    }
+
     private static MirrorMakerConnector getConnector(String origin) {
         return TestConfigs.createThreeSites(
-                        "migration: {connectors: [{from: North, to: east, name: north->east.MirrorSourceConnector, group: connect, offset-topic: listed-connector-offsets}]}")
+                        "migration: {connectors: [{from: North, to: east, name: north->east.MirrorSourceConnector, group: listed-connect-cluster, offset-topic: listed-connector-offsets}]}")
                 .migration()
                 .getConnector(origin, "east");
     }

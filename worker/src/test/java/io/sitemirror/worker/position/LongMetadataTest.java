@@ -2,8 +2,12 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +46,45 @@ class LongMetadataTest extends CommitScenario {
         mesh.advanceSeconds(10);
 
         assertThat(fetchMetadata(east)).hasSize(5_000);
+    }
+
+    @Test
+    void maximumMetadataOfTwoSitesInSixteenPartitionsIsStored() {
+        mesh.sites.forEach(site -> site.setPartitionCount(16));
+        mesh.advanceSeconds(5);
+        commitMaximumMetadata(east, 200);
+        mesh.isolateSite(north);
+        commitMaximumMetadata(north, 300);
+        restartWorkers(north);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+
+        assertPositions(300, 300, 300);
+        List<Integer> lengths = listPartitions(east).stream()
+                .map(partition -> east.coordinator
+                        .fetchOffset(GROUP, partition)
+                        .metadata()
+                        .length())
+                .toList();
+        assertThat(lengths).contains((int) Short.MAX_VALUE);
+        KnownBug.expectFailure(
+                "long-commit-metadata",
+                "metadata lengths",
+                () -> assertThat(lengths).as("metadata lengths").containsOnly((int) Short.MAX_VALUE));
+    }
+
+    private void commitMaximumMetadata(SimulatedSite site, long position) {
+        OffsetAndMetadata commit =
+                new OffsetAndMetadata(position + site.getShift(ORIGIN), Optional.of(0), "x".repeat(Short.MAX_VALUE));
+        listPartitions(site).forEach(partition -> site.coordinator.commitOffset(GROUP, partition, commit));
+        mesh.advanceSeconds(15);
+    }
+
+    private static List<TopicPartition> listPartitions(SimulatedSite site) {
+        return IntStream.range(0, 16)
+                .mapToObj(index -> new TopicPartition(site.getPartition(ORIGIN).topic(), index))
+                .toList();
     }
 
     private void commitMetadata(long offset, int length) {

@@ -28,9 +28,10 @@ class MemberResetTest extends CommitScenario {
         mesh.advanceSeconds(10);
     }
 
-    @Test
-    void latestSentinelMovesTheOtherSitesToTheLogEnd() {
-        resetAsMember(-1);
+    @ParameterizedTest
+    @ValueSource(strings = {"range", "RoundRobinAssigner"})
+    void latestSentinelMovesTheOtherSitesToTheLogEnd(String assignor) {
+        resetAsMember(-1, assignor);
 
         assertPositions(-1, 1_000, 1_000);
         restartWorkers(north);
@@ -41,9 +42,10 @@ class MemberResetTest extends CommitScenario {
         assertPositions(1_100, 1_100, 1_100);
     }
 
-    @Test
-    void consumerThatStartsAtTheEarliestOffsetAfterTheLatestSentinelIsFollowed() {
-        resetAsMember(-1);
+    @ParameterizedTest
+    @ValueSource(strings = {"range", "RoundRobinAssigner"})
+    void consumerThatStartsAtTheEarliestOffsetAfterTheLatestSentinelIsFollowed(String assignor) {
+        resetAsMember(-1, assignor);
         runConsumer(north, ORIGIN, 10);
 
         assertPositions(10, 10, 10);
@@ -61,6 +63,14 @@ class MemberResetTest extends CommitScenario {
     @ValueSource(longs = {-2, -1, 40})
     void resetDoesNotReplaceTheSubscription(long offset) {
         resetAsMember(offset);
+
+        assertThat(runFailoverToEast()).isEqualTo(State.READY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-2, -1, 40})
+    void resetWithAnotherAssignorDoesNotReplaceTheSubscription(long offset) {
+        resetAsMember(offset, "range");
 
         assertThat(runFailoverToEast()).isEqualTo(State.READY);
     }
@@ -124,7 +134,11 @@ class MemberResetTest extends CommitScenario {
     }
 
     private void resetAsMember(long offset) {
-        joinWithPlainTopic("RoundRobinAssigner");
+        resetAsMember(offset, "RoundRobinAssigner");
+    }
+
+    private void resetAsMember(long offset, String assignor) {
+        joinWithPlainTopic(assignor);
         commitRawOffset(offset);
         mesh.advanceSeconds(2);
         north.leaveGroup(GROUP);

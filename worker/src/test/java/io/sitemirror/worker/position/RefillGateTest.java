@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -95,6 +96,26 @@ class RefillGateTest extends CommitScenario {
         mesh.advanceSeconds(6);
 
         assertHeld(false);
+    }
+
+    /** The consumer resets only in an empty copy. In the refilled one, its former offset is origin offset 260. */
+    @Test
+    void pausedAssignConsumerSkipsNoRecordOfTheRefilledCopy() {
+        commitAndWait(east, 200);
+        recreateCopy();
+        mesh.advanceSeconds(60);
+
+        if (east.workers.stream().allMatch(worker -> worker.mirror.refillGate.isHeld(newCopy))) {
+            commitAndWait(east, 0);
+        } else {
+            east.setEndOffset(ORIGIN, 1_000);
+            commitAndWait(east, 260);
+        }
+
+        KnownBug.expectFailure(
+                "copy-deleted-under-consumer",
+                "but was: 260L",
+                () -> assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(200));
     }
 
     private void runConsumerAndRecreateCopy() {

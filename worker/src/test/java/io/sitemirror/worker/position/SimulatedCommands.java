@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.link.Connection;
@@ -10,6 +11,7 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverRun;
+import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
@@ -22,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Runs the logic of the {@code positions} and {@code failover} commands in virtual time, which each call advances. */
 record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport) {
@@ -58,6 +62,55 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
             mesh.simulation.advanceTime(Duration.ofMillis(500));
         }
         return false;
+    }
+
+    /** Returns a blocking client of {@code site}. Each request advances the virtual time while its caller waits. */
+    PositionsClient createClient(AbstractSite site) {
+        Transport transport = new Transport() {
+            @Override
+            public void listen(Service service, Executor executor, Function<Connection, ConnectionHandler> acceptor) {
+                throw new UnsupportedOperationException("A command serves no " + service);
+            }
+
+            @Override
+            public Connection connect(
+                    String peerSite, HostPort address, Service service, Executor executor, ConnectionHandler handler) {
+                return new ClientConnection(SimulatedCommands.this, site, handler);
+            }
+        };
+        return new PositionsClient(
+                transport,
+                site.name,
+                List.of(site.workers.get(0).membership.getSelf().address()));
+    }
+
+    private record ClientConnection(SimulatedCommands commands, AbstractSite site, ConnectionHandler handler)
+            implements Connection {
+        @Override
+        public String getPeerSite() {
+            return site.name;
+        }
+
+        @Override
+        public void send(ByteBuf message) {
+            try {
+                PositionsResponse response =
+                        commands.sendRequest(site, PositionsRequest.parseFrom(ByteBufUtil.getBytes(message)));
+                handler.onMessage(Unpooled.wrappedBuffer(MessageCompression.compress(response)));
+            } catch (IOException e) {
+                handler.onClose(e);
+            } finally {
+                message.release();
+            }
+        }
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+
+        @Override
+        public void close() {}
     }
 
     private PositionsResponse sendRequest(AbstractSite local, PositionsRequest request) {

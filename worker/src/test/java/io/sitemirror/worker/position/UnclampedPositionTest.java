@@ -160,6 +160,26 @@ class UnclampedPositionTest extends PositionScenario {
                 () -> assertThat(position).as("clamped position").isNull());
     }
 
+    @Test
+    void advanceOfAMemberWithoutALeaderEpochKeepsTheClampedPosition() {
+        harbor.setEndOffset(ORIGIN, 200);
+        commitAndWait(north, 500);
+        harbor.joinGroup(GROUP, List.of(ORIGIN));
+        harbor.setEndOffset(ORIGIN, 400);
+        commitAndWait(harbor, 250);
+        assertThat(readClampedPosition()).isNotNull();
+
+        harbor.coordinator.commitOffset(
+                GROUP, harbor.getPartition(ORIGIN), new OffsetAndMetadata(300 + harbor.getShift(ORIGIN)));
+        mesh.advanceSeconds(10);
+
+        ClampedPosition position = readClampedPosition();
+        KnownBug.expectFailure(
+                "interceptor-resume-as-seek",
+                "clamped position",
+                () -> assertThat(position).as("clamped position").isNotNull());
+    }
+
     private @Nullable ClampedPosition readClampedPosition() {
         List<LogRecord> records =
                 harbor.coordinator.getLog(ClampedPosition.TOPIC, GROUP).getRecordHistory();
