@@ -7,4 +7,5 @@
 **Fix.** `migration.connectors` names them per flow. `convert-mm2` only points to the setting, because a connector's JSON lacks its cluster's names. With a wrong topic or connector name,
 partitions have records but no progress, and wait with `adoption_deferred`.
 
-**Test.** `BrokerTargetClusterIT.readsTheProgressOfAListedConnector`. Its setting did not exist before.
+**Test.** `BrokerTargetClusterIT.readsTheProgressOfAListedConnector` and `listedConnectorRunsWhileItsGroupHasAMember`. One fails if any of the three names is replaced by that of dedicated mode.
+No test runs Kafka Connect.

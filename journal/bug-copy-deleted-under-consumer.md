@@ -21,4 +21,4 @@ that starts within 6 minutes of it holds the copy too. If the hold had ended, th
 `RefillGateTest.workerThatStartsAfterTheRecreationHoldsTheCopy`, then showed the other sites falling from 200 to 100: the last commit in the deleted copy was in no snapshot,
 and a successor cannot convert it. The position is now stored as soon as the recreation is known.
 
-**Open.** An `assign()` consumer that neither polls nor commits is invisible to the brokers.
+**Open.** An `assign()` consumer that neither polls nor commits is invisible to the brokers. `RefillGateTest.pausedAssignConsumerSkipsNoRecordOfTheRefilledCopy` is expected to fail.

@@ -10,4 +10,4 @@
 
 A `ConsumerInterceptor` sees neither seeks nor assignments, so dropping in the first two cases would also drop a requested replay. Only a wrapper of `Consumer` could separate them.
 
-**Tests.** `ProcessedRecordFilterTest.dropsAfterARebalanceReturnsToTheCommit` and `dropsAfterResumingAtTheFirstRecordOfTheLog`, expected to fail. The last case has none.
+**Tests.** `ProcessedRecordFilterTest.dropsAfterARebalanceReturnsToTheCommit` and `dropsAfterResumingAtTheFirstRecordOfTheLog`, expected to fail. So is `UnclampedPositionTest.advanceOfAMemberWithoutALeaderEpochKeepsTheClampedPosition`, for the last case.

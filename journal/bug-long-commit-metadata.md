@@ -14,4 +14,4 @@ A target whose brokers reject it commits the offset without it, as before.
 **Cost.** Up to 32 KiB per checkpoint in memory. A shard remembers a rejected length until it moves or its worker restarts.
 
 **Limit.** A block of 16 positions stores 640 KiB of long metadata, which keeps it within the 2 MiB of existing state topics. That covers 13 KiB per position from each of three sites, or Kafka's maximum from one.
-The remainder is mirrored, but a takeover at the source blanks it until the next commit.
+The remainder is mirrored, but a takeover at the source blanks it until the next commit. `LongMetadataTest.maximumMetadataOfTwoSitesInSixteenPartitionsIsStored` is expected to fail.

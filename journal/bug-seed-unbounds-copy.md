@@ -11,6 +11,6 @@ the topic without subscribing to it, and then scans again without such seeds. Wi
 
 **Rejected.** Ignoring every seed: a stopped group whose pattern matches the new topic would lose its records.
 
-**Test.** `TopicReconciliationIT.keepsTheBoundDespiteUnmatchedSeedsAndTheInterceptorsGroup`. Both reproductions pass, the seed's with a wait of 400 s instead of 75 s, which covers the discovery.
+**Test.** `TopicReconciliationIT.keepsTheBoundDespiteUnmatchedSeedsAndTheInterceptorsGroup` and `FailoverEvidenceTest.seededTopicIsUnmatchedOnceTheMembersAtAnotherSiteHaveDiscoveredIt`. Both reproductions pass, the seed's with a wait of 400 s instead of 75 s, which covers the discovery.
 
 **Cost and limits.** While a group lags, one or two position queries per scan; a dark site delays the cycle by 4 s for each. A seed counts until members have had the time to discover its topic, and while their site is dark.

@@ -1,6 +1,6 @@
 # A group skipped a topic that was created while its site was dark
 
-**Found by** the independent check of the brief's scenario. Groups with a client-side pattern and `latest` each skipped over 550 records.
+**Found by** the independent check of the reference scenario. Groups with a client-side pattern and `latest` each skipped over 550 records.
 
 **Cause.** Brokers do not know such a pattern, and the topic's name resembled none that the group read.
 

@@ -24,6 +24,7 @@ No format changes, and a position that has already passed a tail stays where it 
 **Cost.** Lost records after the group's last translated commit hold its position in that copy until retention removes them, or it reads or is reset past them there. That includes
 records that it had read and not committed. A move then repeats what the group has read since, and `failover` reports `diverged`.
 After a clean election, a clamped position waits for the copy's next record.
+The reported age omits that wait, which is a regression: seed 111 of `PositionSimulationTest` violates `REPORTED_AGE`, and passes without `CopyEndValidation`. The fix stays, because a skip is worse.
 
 ## Open
 

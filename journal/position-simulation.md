@@ -78,8 +78,8 @@ shows that the first two can fail, and the third failed on an intermediate commi
 ## Known misses
 
 At e3f71b0, 24 of seeds 0 to 2,999 failed. The build first tolerated these kinds in 1 or 2% of its seeds, which could hide a new
-violation. It now lists the violations of its 1,000 seeds exactly. In 111, a position deliberately stays below the end of a stalled copy after an election at its origin, because that end may be in a lost tail. In 475, a commit waits behind another site's pending rewind, and only the age of that
-other site is high. The former seeds 191 (a stale leader epoch) and 510 (a state partition's failover) have scripted tests. `PositionSimulationTest.main` exempts none.
+violation. It now lists the violations of its 1,000 seeds exactly. In 111, a position deliberately stays below the end of a stalled copy after an election at its origin, because that end may be in a lost tail.
+Seed 475 is [fixed](bug-age-behind-pending-rewind.md). The former seeds 191 (a stale leader epoch) and 510 (a state partition's failover) have scripted tests. `PositionSimulationTest.main` exempts none.
 
 | Seeds | Miss |
 |---|---|
