@@ -2,6 +2,7 @@ package io.sitemirror.worker.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.source.DataLaneFixture.Subscriber;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,6 +126,21 @@ class BacklogThrottleTest {
             int rank = (int) Math.pow(SKEWED_PARTITION_COUNT, random.nextDouble());
             lane.appendRecords("events", rank * 617 % SKEWED_PARTITION_COUNT, 1, VALUE);
         }
+    }
+
+    /** The target of a recovery is 22% of the outage; the link here has no limit. */
+    @Test
+    void recoveryMeetsItsTargetAlthoughPositionsStayBehind() {
+        produceForSeconds(50);
+        targetPositionsBehind = true;
+        Subscriber subscriber = lane.subscribe("orders", 0);
+        produceForSeconds(11);
+        KnownBug.expectFailure(
+                "backlog-starves-checkpoints",
+                "backlog after 11 s",
+                () -> assertThat(lane.getLog("orders", 0).getEndOffset() - subscriber.timestamps.size())
+                        .as("backlog after 11 s")
+                        .isLessThan(100));
     }
 
     /** Writes to both partitions, and returns the record count. */

@@ -1,0 +1,9 @@
+# Worker failures in a row make checkpoints older than 10 s
+
+Open; no fix was attempted. Found by `chaos` with 100 faults on a saturated machine: 10.9 to 25.7 s.
+
+Each owner of a position shard claims it, loads its state, subscribes and commits. If it fails before that commit, its successor starts again, so the delays add up.
+A standby that has loaded the state would shorten each takeover. It would not bound their sum: a successor must fence its predecessor before it commits,
+and can fail between the two. While a site has no worker, nothing can import.
+
+`OpenCheckpointAgeBugsTest` kills each owner as soon as it has loaded its shards.
