@@ -311,6 +311,8 @@ final class GroupInspector {
         return describeCheckpoints(group, topics)
                 .setSite(scope.site())
                 .setGroup(group.name)
+                .setWithoutLocalClients(!group.hasLocalClients() && group.getStoredDiscoveryTimeMs() == 0)
+                .setSubscriptionKnown(!group.getTopicsToSeed().isEmpty())
                 .setShareGroup(group.isShareGroup())
                 .setWithoutPosition(
                         !unexported && group.positions.values().stream().noneMatch(GroupInspector::hasPosition))

@@ -100,19 +100,35 @@ public final class PositionsClient {
         }
     }
 
-    /** Returns, by group ID, the seeded local topics that members at any site have discovered without subscribing to them. */
+    /** See {@link #selectUnmatchedTopics}. */
     public Map<String, Set<String>> findUnmatchedTopics(Collection<String> groupIds)
             throws IOException, InterruptedException {
         String pattern = groupIds.size() > MAX_NAMED_GROUP_COUNT
                 ? ".*"
                 : groupIds.stream().map(Pattern::quote).collect(Collectors.joining("|"));
+        return selectUnmatchedTopics(
+                sendRequest(
+                        PositionsRequest.newBuilder().setGroupPattern(pattern).build()),
+                site);
+    }
+
+    /**
+     * Returns, by group ID, the seeded topics of {@code localSite} that members have discovered without subscribing to
+     * them, at every site with clients of the group. A site that cannot tell may have a reader.
+     */
+    public static Map<String, Set<String>> selectUnmatchedTopics(PositionsResponse response, String localSite) {
+        if (!response.getCompleteSitesList().containsAll(response.getSitesList())) {
+            return Map.of();
+        }
         Map<String, Set<String>> topicsByGroup = new HashMap<>();
-        for (GroupSummary summary : sendRequest(
-                        PositionsRequest.newBuilder().setGroupPattern(pattern).build())
-                .getGroupsList()) {
-            topicsByGroup
-                    .computeIfAbsent(summary.getGroup(), unused -> new HashSet<>())
-                    .addAll(summary.getUnmatchedTopicsList());
+        for (GroupSummary summary : response.getGroupsList()) {
+            if (!summary.getWithoutLocalClients() || summary.getSubscriptionKnown()) {
+                Set<String> topics =
+                        new HashSet<>(summary.getSubscriptionKnown() ? summary.getUnmatchedTopicsList() : List.of());
+                topicsByGroup
+                        .computeIfAbsent(summary.getGroup(), unused -> topics)
+                        .retainAll(topics);
+            }
         }
         return topicsByGroup;
     }
