@@ -353,7 +353,7 @@ final class GroupChecker {
                 Oracle.BOUNDED_REPEATS,
                 site,
                 partition,
-                Math.min(history.getLowerBound(site.name), getDueEndIndex(log)));
+                Math.min(history.getLowerBoundInLog(site.name, log.getStartIndex()), getDueEndIndex(log)));
         if (logsWithDueOffset.contains(log) && log.getEndIndex() > history.getProcessedEnd()) {
             results.checkCondition(
                     Oracle.NO_SKIP_AT_LATEST,

@@ -15,8 +15,12 @@ import org.jspecify.annotations.Nullable;
  * bound, except that a rewind which that commit may not have known of can lower it. A due rewind is an upper bound.
  */
 final class PartitionHistory {
-    /** A commit, with the indexes of the rewinds that were due at its site. */
-    private record Commit(long timeNanos, int position, BitSet knownRewinds) {}
+    /**
+     * A commit, with the indexes of the rewinds that were due at its site.
+     *
+     * @param position {@code committedPosition}, or the first record before it that a raised start has passed
+     */
+    private record Commit(long timeNanos, int position, int committedPosition, BitSet knownRewinds) {}
 
     /** A rewind, or an event that the merge rule cannot distinguish from one. */
     private static final class Rewind {
@@ -35,10 +39,14 @@ final class PartitionHistory {
         /** The furthest due commit, by the rewinds that it knew of. */
         final Map<BitSet, Integer> maxDuePositions = new HashMap<>();
 
+        /** The same, for {@link Commit#committedPosition}. */
+        final Map<BitSet, Integer> maxDueCommittedPositions = new HashMap<>();
+
         final BitSet dueRewinds = new BitSet();
 
         void addDueCommit(Commit commit) {
             maxDuePositions.merge(commit.knownRewinds(), commit.position(), Math::max);
+            maxDueCommittedPositions.merge(commit.knownRewinds(), commit.committedPosition(), Math::max);
             dueRewinds.or(commit.knownRewinds());
         }
     }
@@ -131,7 +139,7 @@ final class PartitionHistory {
                 passedRecords.containsKey(site) ? passedRecords.get(site).nextSetBit(getLowerBound(site)) : -1;
         int duePosition = firstPassed < 0 ? position : Math.min(position, firstPassed);
         rewinds.forEach(rewind -> rewind.minPosition = Math.min(rewind.minPosition, duePosition));
-        Commit commit = new Commit(timeNanos, duePosition, (BitSet) history.dueRewinds.clone());
+        Commit commit = new Commit(timeNanos, duePosition, position, (BitSet) history.dueRewinds.clone());
         history.commits.add(commit);
         history.addDueCommit(commit);
     }
@@ -162,9 +170,10 @@ final class PartitionHistory {
         SiteHistory history = getSite(site);
         BitSet retainedRewinds = new BitSet();
         history.maxDuePositions.clear();
+        history.maxDueCommittedPositions.clear();
         history.dueCommitCounts.clear();
         history.commits.replaceAll(
-                commit -> commit.timeNanos() > timeNanos ? new Commit(commit.timeNanos(), 0, new BitSet()) : commit);
+                commit -> commit.timeNanos() > timeNanos ? new Commit(commit.timeNanos(), 0, 0, new BitSet()) : commit);
         for (Commit commit : history.commits) {
             history.addDueCommit(commit);
             retainedRewinds.or(commit.knownRewinds());
@@ -173,8 +182,24 @@ final class PartitionHistory {
     }
 
     int getLowerBound(String site) {
+        return computeLowerBound(getSite(site).maxDuePositions);
+    }
+
+    /** Passed records lower the bound of {@code site} only if its log, which starts at {@code startIndex}, has one. */
+    int getLowerBoundInLog(String site, int startIndex) {
+        return passedRecords.values().stream().anyMatch(records -> records.nextSetBit(startIndex) >= 0)
+                ? getLowerBound(site)
+                : getCommittedLowerBound(site);
+    }
+
+    /** Returns the lower bound that passed records do not lower. */
+    int getCommittedLowerBound(String site) {
+        return computeLowerBound(getSite(site).maxDueCommittedPositions);
+    }
+
+    private int computeLowerBound(Map<BitSet, Integer> positionsByRewinds) {
         int bound = 0;
-        for (Map.Entry<BitSet, Integer> entry : getSite(site).maxDuePositions.entrySet()) {
+        for (Map.Entry<BitSet, Integer> entry : positionsByRewinds.entrySet()) {
             bound = Math.max(bound, applyUnknownRewinds(entry.getValue(), entry.getKey()));
         }
         return bound;

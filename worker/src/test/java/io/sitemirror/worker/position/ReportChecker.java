@@ -114,7 +114,7 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
     private void checkPlannedStart(CopyingSite target, OriginPartition partition) {
         PartitionHistory history = group.checker.getHistory(partition);
 
-        int minPosition = Math.max(history.getLowerBound(target.name), history.getMinStart());
+        int minPosition = Math.max(history.getCommittedLowerBound(target.name), history.getMinStart());
         int maxPosition = Math.min(history.getProcessedEnd(), history.getUpperBound(target.name));
         int position = findStartPosition(target, partition);
         results.checkCondition(
