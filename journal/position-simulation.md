@@ -149,6 +149,8 @@ It ran on 644167b3 before that was rebased.
 | `FAILOVER_COMPLETES` | 61 | 46 | Not traced |
 | Any | 595 | 201 | |
 
+At f6d348f1, 189 seeds failed. In the table's order: 0, 1, 2, 0, 2, 1, 11, 31 and 2, 58, 87 and 14, 43. The missing seed is [fixed since](bug-reset-forgets-subscription.md).
+
 The other exemptions were removed one at a time, for 1,000 seeds. These failed in addition:
 
 | Exemption | Seeds |

@@ -238,6 +238,21 @@ class SeedingTest extends PositionScenario {
     }
 
     @Test
+    void seedsANewTopicAfterAResetAtAnotherSite() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(east, 200);
+        east.leaveGroup(GROUP);
+        harbor.coordinator.resetOffset(GROUP, harbor.getPartition(ORIGIN), harbor.getShift(ORIGIN) + 20);
+        mesh.advanceSeconds(5);
+
+        addCopies(north, "orders-eu");
+        mesh.advanceSeconds(3);
+
+        assertThat(north.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.orders-eu", 0)))
+                .isNotNull();
+    }
+
+    @Test
     void seedsAPartitionThatIsAddedToASeededTopic() {
         TopicCatalog catalog = east.catalog.get();
         east.catalog.set(new TopicCatalog(true, Map.of(), catalog.remoteTopics(), Map.of()));

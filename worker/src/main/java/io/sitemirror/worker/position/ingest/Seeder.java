@@ -165,6 +165,16 @@ final class Seeder {
         }
     }
 
+    /** A reset has no subscription, so that of a commit which it superseded still applies. */
+    private static @Nullable List<String> findPatterns(PositionState position, MergeResult merge) {
+        return Stream.concat(merge.winners().stream(), position.getVersions().stream())
+                .filter(version -> version.kind() == CheckpointVersion.Kind.COMMIT)
+                .map(version -> version.details().patterns())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
     private static boolean isRetired(PositionState position) {
         return position.mergeVersions().getKind() == CheckpointVersion.Kind.RETIRED;
     }
@@ -181,7 +191,7 @@ final class Seeder {
             MergeResult merge = position.mergeVersions();
             String topic = position.partition.topic();
             if (merge.getKind() == CheckpointVersion.Kind.COMMIT) {
-                List<String> commitPatterns = merge.winners().get(0).details().patterns();
+                List<String> commitPatterns = findPatterns(position, merge);
                 commitCounts.merge(topic, 1, Integer::sum);
                 if (commitPatterns != null) {
                     subscribes = true;
