@@ -22,3 +22,6 @@ for a replay that has not committed yet. Such a deletion is undone.
 that returns after a week expires its groups at once. Seeding every retired partition of an `assign()` group: its idle offsets expire one by one.
 
 **Tests.** `GroupDeletionTest`; 14 of its 18 cases failed before. **Cost.** Two stored flags. A move stores all blocks of its group.
+
+**Open.** An independent test found that a deletion is also undone after a healed cut in which the former site had committed further. That commit arrives last, so the group seems to have last run there.
+No fix was attempted. `OpenPositionBugsTest.deletionInTheDocumentedOrderIsFinalAlthoughAFormerSiteWasFurther` is expected to fail.

@@ -221,6 +221,20 @@ class OpenPositionBugsTest extends CommitScenario {
                 () -> assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(20));
     }
 
+    @Test
+    void deletionInTheDocumentedOrderIsFinalAlthoughAFormerSiteWasFurther() {
+        mesh.isolateSite(harbor);
+        runConsumer(north, ORIGIN, 400);
+        runConsumer(harbor, ORIGIN, 300);
+        mesh.restoreAll();
+        mesh.advanceSeconds(12);
+
+        List.of(harbor, north, east).forEach(this::deleteGroup);
+        mesh.advanceSeconds(10);
+
+        expectPosition("deletion-undone", harbor, -1, 400);
+    }
+
     private static void expectOffset(String slug, SimulatedSite site, String group, TopicPartition partition) {
         expectFailure(
                 slug,
