@@ -1,12 +1,15 @@
-# A restore that undoes a recreation copies the first topic again
+# A restore that undid a recreation copied the first topic again
 
-Open; only the report was added. **Found by** an independent test of the operator's tools: both copies got 1,000 of 1,000 records again, with only `origin_recreated`.
+**Found by** an independent test of the operator's tools: both copies got 1,000 of 1,000 records again, with only `origin_recreated`.
 
-**Cause.** A sink keeps one origin position, and takes any other topic ID for a new topic.
+**Cause.** A sink keeps one origin position, and took any other topic ID for a new topic.
 
-**Now.** If the offset map has a segment with that ID, the sink reports `duplicate_records`.
+**Fix.** If the offset map has a segment with that ID, the sink starts a segment at its end, and the origin validates that position like any other. A shorter or rewritten log
+is then an ordinary divergence. The divergence search, the gap search and `verify` assumed that a topic's segments are adjacent, and now step over the other topic.
+The first change only reported `duplicate_records`; that report is gone.
 
-**Not attempted.** Resuming at that segment's end. The restored log can be shorter and already rewritten, so the divergence search and both translations would have to
-work across the other topic's records. A mistake there would skip records instead of repeating them.
+**Tests.** `RestoredOriginTest` (10 of its 12 new cases), `OriginGapTranslationTest.restoreThatUndoesARecreationRepeatsAndSkipsNothing` and
+`CopyVerifierIT.findsNoDifferenceIfARestoreUndidARecreation` failed without the fix. The seeded simulations do not generate this fault.
 
-`OpenRecordBugsTest.copiesOnceIfARestoreUndoesARecreation` asserts the report, and expects the check for duplicates to fail.
+**Cost and limits, from reading.** One more subscription. The map keeps 16 segments, so an older topic is still copied again. A group whose last record belongs to the
+undone topic starts at the restored origin's log start if it moves there.

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * again and opens a new one.
  */
 public interface PartitionRecorder {
+    /** The copy offset and the origin position at which a call of {@link #recordStart} ended the previous segment. */
+    record SegmentEnd(long copyOffset, OriginPosition position) {}
+
     /** Returns the position up to which the copy is complete, or null if it has neither a header nor stored syncs. */
     @Nullable
     OriginPosition getResumePosition();
@@ -24,8 +27,9 @@ public interface PartitionRecorder {
     /** Returns the copy offsets of the recent calls of {@link #recordStart}, also by earlier owners. */
     List<Long> getSegmentStartOffsets();
 
-    /** Returns whether a recent call of {@link #recordStart} had {@code originTopicId}. */
-    boolean hasSegmentOf(Uuid originTopicId);
+    /** Returns the end of the last recent segment of {@code originTopicId} that another one follows by {@code maxCopyOffset}. */
+    @Nullable
+    SegmentEnd findSegmentEnd(Uuid originTopicId, long maxCopyOffset);
 
     /** Returns all that has been recorded, also by earlier owners. */
     MappedRecords getMap();

@@ -103,8 +103,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         originEnd.restartAt(start.offset());
         if (position != null && !position.topicId().equals(start.topicId())) {
             problems.reportOriginRecreated(position, start);
-        }
-        if (allOffsetsExpected && start.offset() > 0) {
+        } else if (allOffsetsExpected && start.offset() > 0) {
             problems.reportOffsetsDeleted(0, start.offset());
         }
         addEntry(new Discontinuity(start, false, null));
@@ -278,8 +277,16 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 position = records.block().nextPosition();
                 recorder.recordProgress(position);
             } else if (entry instanceof Discontinuity discontinuity) {
-                reportReturnedTopic(discontinuity.position(), recorder);
-                position = discontinuity.position();
+                OriginPosition start = discontinuity.position();
+                if (position != null && !position.topicId().equals(start.topicId())) {
+                    if (resumeFormerTopic(start.topicId(), recorder)) {
+                        return false;
+                    }
+                    if (start.offset() > 0) {
+                        problems.reportOffsetsDeleted(0, start.offset());
+                    }
+                }
+                position = start;
                 lastCopiedRecord = discontinuity.lastRecord();
                 if (discontinuity.recordsLost()) {
                     recorder.recordLoss(position);
@@ -398,12 +405,20 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         return position == null ? -1 : position.offset();
     }
 
-    private void reportReturnedTopic(OriginPosition start, PartitionRecorder recorder) {
-        if (position != null && !position.topicId().equals(start.topicId()) && recorder.hasSegmentOf(start.topicId())) {
-            problems.reportDuplicates(
-                    "The origin has returned to its earlier topic ID %s, as after a restore. Its records are copied again from offset %d on."
-                            .formatted(start.topicId(), start.offset()));
+    /**
+     * Returns whether {@code topicId} was copied before, as when a restore undoes a recreation. If so, clears the queue
+     * and continues where that topic ended. The next subscription validates that position like any other.
+     */
+    private boolean resumeFormerTopic(Uuid topicId, PartitionRecorder recorder) {
+        PartitionRecorder.SegmentEnd end = recorder.findSegmentEnd(topicId, Long.MAX_VALUE);
+        if (end == null) {
+            return false;
         }
+        clear();
+        position = end.position();
+        lastCopiedRecord = RecordFingerprint.createUnknownBefore(position);
+        recorder.recordStart(position);
+        return true;
     }
 
     private void addEntry(Entry entry) {

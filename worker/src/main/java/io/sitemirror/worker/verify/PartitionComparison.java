@@ -9,8 +9,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,9 @@ final class PartitionComparison {
 
     /** The origin offset after the last identical record, or the first that the copy must hold. */
     private long confirmedEndOffset;
+
+    /** That offset for each earlier topic ID, from which the copy continues if a restore undoes a recreation. */
+    private final Map<Uuid, Long> formerEndOffsets = new HashMap<>();
 
     private long trailingOffsets;
     private boolean pendingRangeCompacted;
@@ -80,8 +86,9 @@ final class PartitionComparison {
         } else if (!header.topicId().equals(lastHeader.topicId())) {
             comparePendingRange.run();
             unmatched.resolveAsDifferences();
-            firstOffset = 0;
-            confirmedEndOffset = 0;
+            formerEndOffsets.put(lastHeader.topicId(), confirmedEndOffset);
+            firstOffset = Math.min(header.offset(), formerEndOffsets.getOrDefault(header.topicId(), 0L));
+            confirmedEndOffset = firstOffset;
         } else if (header.offset() <= lastHeader.offset() || header.leaderEpoch() < lastHeader.leaderEpoch()) {
             if (!pendingRecords.isEmpty()) {
                 comparePendingRange.run();

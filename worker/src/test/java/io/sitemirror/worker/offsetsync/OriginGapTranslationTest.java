@@ -34,6 +34,23 @@ class OriginGapTranslationTest extends SyncScenario {
     }
 
     @Test
+    void restoreThatUndoesARecreationRepeatsAndSkipsNothing() {
+        copyHistory(newStart, 0);
+        long resumedOffset = copy.getEndOffset();
+        OriginPosition formerEnd =
+                recorder.findSegmentEnd(origin.getTopicId(), Long.MAX_VALUE).position();
+        assertThat(formerEnd).isEqualTo(createPosition(110));
+        recorder.recordStart(formerEnd);
+        copyRecords(110, 115);
+        site.advanceSeconds(1);
+
+        assertThat(translateCommit(COPY, convertCommit(COPY, resumedOffset + 2, -1)))
+                .isEqualTo(new LocalPosition(resumedOffset + 2, Kind.EXACT));
+        // The committing site never had the second incarnation.
+        assertThat(translate(createPosition(112))).isEqualTo(new LocalPosition(11, Kind.BEFORE_GAP));
+    }
+
+    @Test
     void lossJustBeforeARecreationIsNotTakenForRead() {
         copyHistory(newStart, 0);
 

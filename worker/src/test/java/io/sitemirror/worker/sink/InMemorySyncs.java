@@ -17,7 +17,6 @@ import io.sitemirror.worker.runtime.Cancellable;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -37,7 +36,7 @@ final class InMemorySyncs {
     boolean restoresTrailingProgress;
 
     private final Map<TopicIdPartition, List<Long>> segmentStarts = new ConcurrentHashMap<>();
-    private final Set<Map.Entry<TopicIdPartition, Uuid>> startedOrigins = ConcurrentHashMap.newKeySet();
+    private final Map<TopicIdPartition, List<PartitionRecorder.SegmentEnd>> segmentEnds = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, Progress> progress = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, Map<Long, Long>> appends = new ConcurrentHashMap<>();
 
@@ -166,8 +165,16 @@ final class InMemorySyncs {
         }
 
         @Override
-        public boolean hasSegmentOf(Uuid originTopicId) {
-            return startedOrigins.contains(Map.entry(partition, originTopicId));
+        public SegmentEnd findSegmentEnd(Uuid originTopicId, long maxCopyOffset) {
+            return getSegmentEnds().stream()
+                    .filter(end -> end.copyOffset() <= maxCopyOffset
+                            && end.position().topicId().equals(originTopicId))
+                    .reduce((earlier, later) -> later)
+                    .orElse(null);
+        }
+
+        private List<SegmentEnd> getSegmentEnds() {
+            return segmentEnds.computeIfAbsent(partition, unused -> new CopyOnWriteArrayList<>());
         }
 
         @Override
@@ -178,7 +185,11 @@ final class InMemorySyncs {
         @Override
         public void recordStart(OriginPosition start) {
             getSegmentStartOffsets().add(copyEndOffset);
-            startedOrigins.add(Map.entry(partition, start.topicId()));
+            if (progress.containsKey(partition)) {
+                getSegmentEnds()
+                        .add(new SegmentEnd(
+                                copyEndOffset, progress.get(partition).position()));
+            }
             progress.put(partition, new Progress(copyEndOffset, start, false));
         }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
-import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
@@ -144,34 +143,6 @@ class OpenRecordBugsTest extends LinkedSinkScenario {
                 () -> assertThat(sink.getCopiedHeaders(0))
                         .as("records of partition 0")
                         .hasSameSizeAs(sink.getCopiedHeaders(1)));
-    }
-
-    @Test
-    void copiesOnceIfARestoreUndoesARecreation() {
-        copyFirstRecord("delete");
-        TopicCatalog backup = target.catalog.get();
-        // The second incarnation has another name at the simulated origin, so that the first one's log remains.
-        lane.createExportedTopic("recreated", 1);
-        lane.getLog("recreated", 0).appendRecords(List.of(new LogRecord(0, 1, null, VALUE, new Header[0])));
-        RemoteTopic recreated = new RemoteTopic(
-                lane.catalog.get().exportedTopics().get("recreated"),
-                SinkFixture.COPY,
-                copy.getTopicId(),
-                1,
-                1_000,
-                true);
-        target.catalog.set(new TopicCatalog(true, Map.of(), Map.of(SinkFixture.COPY, recreated), Map.of()));
-        runSink();
-        assertThat(target.problems.getProblems()).extracting(Problem::kind).containsExactly("origin_recreated");
-
-        target.catalog.set(backup);
-        runSink();
-
-        expectFailure(
-                "restore-repeats-recreated-topic",
-                "duplicate",
-                () -> assertThat(target.getCopiedHeaders(0)).doesNotHaveDuplicates());
-        assertThat(target.problems.getProblems()).extracting(Problem::kind).contains("duplicate_records");
     }
 
     private void copyFirstRecord(String cleanupPolicy) {

@@ -6,12 +6,16 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The last copied record does not show whether the origin was restored. Timestamps number the committed records. */
@@ -246,6 +250,66 @@ class RestoredOriginTest extends LinkedSinkScenario {
 
         assertThat(getCopiedTimestamps(copyEndOffset)).isEmpty();
         assertProblem(PartitionProblems.ORIGIN_UNVERIFIED, "offsets 0 to 5");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"delete,0", "delete,4", "compact,0"})
+    void copiesOnceIfARestoreUndoesARecreation(String cleanupPolicy, long logStartOffset) {
+        copyInitialRecords(cleanupPolicy, 10);
+        origin.deleteRecordsBefore(logStartOffset);
+        copyTemporaryIncarnation();
+        assertEachRecordIsCopiedOnce();
+        appendRecords(2);
+
+        assertEachRecordIsCopiedOnce();
+        assertThat(target.problems.getProblems()).extracting(Problem::kind).containsOnly("origin_recreated");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "delete,5,0,true",
+        "delete,5,2,true",
+        "delete,5,8,true",
+        "delete,0,12,true",
+        "delete,5,2,false",
+        "delete,5,8,false",
+        "compact,5,2,true",
+        "compact,5,8,true",
+        "compact,5,8,false"
+    })
+    void copiesRewrittenOffsetsIfARestoreUndoesARecreation(
+            String cleanupPolicy, long snapshotEndOffset, int newRecordCount, boolean reusesEpoch) {
+        copyInitialRecords(cleanupPolicy, 10);
+        copyTemporaryIncarnation();
+        if (reusesEpoch) {
+            origin.restoreSnapshot(snapshotEndOffset);
+        } else {
+            origin.truncate(snapshotEndOffset);
+        }
+        appendRecords(newRecordCount);
+        assertEachRecordIsCopiedOnce();
+        appendRecords(1);
+
+        assertEachRecordIsCopiedOnce();
+    }
+
+    /** The second incarnation has another name at the simulated origin, so that the first one's log remains. */
+    private void copyTemporaryIncarnation() {
+        TopicCatalog backup = target.catalog.get();
+        lane.createExportedTopic("recreated", 1);
+        for (int index = 0; index < 3; index++) {
+            lane.getLog("recreated", 0).appendRecords(createRecord(recordCount++));
+        }
+        RemoteTopic recreated = new RemoteTopic(
+                lane.catalog.get().exportedTopics().get("recreated"),
+                SinkFixture.COPY,
+                copy.getTopicId(),
+                1,
+                1_000,
+                true);
+        target.catalog.set(new TopicCatalog(true, Map.of(), Map.of(SinkFixture.COPY, recreated), Map.of()));
+        assertEachRecordIsCopiedOnce();
+        target.catalog.set(backup);
     }
 
     private List<Long> getCopiedTimestamps(long firstCopyOffset) {

@@ -283,6 +283,21 @@ class CopyVerifierIT {
     }
 
     @Test
+    void findsNoDifferenceIfARestoreUndidARecreation() throws Exception {
+        Uuid restoredTopicId = topicId;
+        copyRecords("value", 0, 1);
+        topicId = Uuid.randomUuid();
+        copyRecords("value", 0);
+        topicId = restoredTopicId;
+        copyRecords("value", 2, 3, 4);
+
+        VerificationReport report = verifyCopy("delete");
+
+        assertThat(report.getDifferenceCount()).isZero();
+        assertThat(report.getIdenticalRecords()).isEqualTo(5);
+    }
+
+    @Test
     void failsIfOriginIsUnreachable() throws Exception {
         VerificationReport report = verifyAgainst(request -> {
             throw new IOException("link is down");

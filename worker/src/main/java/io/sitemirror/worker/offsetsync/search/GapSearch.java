@@ -46,7 +46,7 @@ public final class GapSearch {
             if (gap.start().topicId().equals(gap.end().topicId())) {
                 gapSearch.searchGap(gap, readEnds);
                 readEnds.add(gap.start());
-            } else if (gap.end().offset() > 0) {
+            } else if (gap.end().offset() > 0 && !resumesFormerTopic(gap, gaps)) {
                 gapSearch.searchGap(new OriginGap(getTopicStart(gap.end().topicId()), gap.end()), readEnds);
             }
         }
@@ -73,13 +73,22 @@ public final class GapSearch {
         }
         GapSearch gapSearch = new GapSearch(search, groupOffset);
         int segmentCount = gapSearch.countSegmentsToSearch(position);
+        // Another topic between two segments of this one was lost in a restore, like a tail.
+        boolean topicStarted = false;
         for (int index = 0; index < segmentCount; index++) {
-            if (gapSearch.segments.get(index).start().topicId().equals(position.topicId())) {
+            topicStarted |= gapSearch.hasTopicId(index, position.topicId());
+            if (topicStarted) {
                 gapSearch.firstOffset =
                         Math.min(gapSearch.firstOffset, gapSearch.findUnreachedRecord(index, List.of(position)));
             }
         }
         return gapSearch.getResult(translation);
+    }
+
+    /** Returns whether {@code gap} returns to the position at which an earlier one of {@code gaps} left its topic. */
+    private static boolean resumesFormerTopic(OriginGap gap, List<OriginGap> gaps) {
+        return gaps.subList(0, gaps.indexOf(gap)).stream()
+                .anyMatch(earlier -> earlier.start().equals(gap.end()));
     }
 
     private @Nullable LocalPosition getResult(LocalPosition translation) {
@@ -156,7 +165,8 @@ public final class GapSearch {
                 long sharedEndOffset = end.offset();
                 for (int laterIndex = search.findSegmentIndex(end); laterIndex > index; laterIndex--) {
                     Segment later = segments.get(laterIndex);
-                    if (!precedesDivergence(end, later)) {
+                    if (hasTopicId(laterIndex, topicId)
+                            && !(hasTopicId(laterIndex - 1, topicId) && precedesDivergence(end, later))) {
                         sharedEndOffset =
                                 Math.min(sharedEndOffset, later.start().offset());
                     }
@@ -167,6 +177,10 @@ public final class GapSearch {
             }
         }
         return offset;
+    }
+
+    private boolean hasTopicId(int segmentIndex, Uuid topicId) {
+        return segments.get(segmentIndex).start().topicId().equals(topicId);
     }
 
     private static OriginPosition getTopicStart(Uuid topicId) {

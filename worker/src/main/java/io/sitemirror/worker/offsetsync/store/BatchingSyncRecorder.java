@@ -317,9 +317,15 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         }
 
         @Override
-        public boolean hasSegmentOf(Uuid originTopicId) {
-            return getMap().segments().stream()
-                    .anyMatch(segment -> segment.start().topicId().equals(originTopicId));
+        public @Nullable SegmentEnd findSegmentEnd(Uuid originTopicId, long maxCopyOffset) {
+            OffsetMap map = getMap();
+            for (int index = map.findSegmentIndex(maxCopyOffset); index > 0; index--) {
+                OriginPosition end = map.getSegmentEnd(index - 1);
+                if (end.topicId().equals(originTopicId)) {
+                    return new SegmentEnd(map.segments().get(index).copyOffset(), end);
+                }
+            }
+            return null;
         }
 
         @Override

@@ -9,6 +9,7 @@ import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.log.CopiedBatchFilter;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.List;
@@ -203,7 +204,14 @@ final class DivergenceSearch implements LogListener, Cancellable {
 
     private void examineRecord(LogRecord record, OriginHeader header) {
         if (!header.topicId().equals(commonEnd.topicId())) {
-            startOffset = record.offset() + 1;
+            // After a restore that undid a recreation, the origin's topic also precedes this record.
+            PartitionRecorder.SegmentEnd earlierEnd =
+                    scope.recorder().findSegmentEnd(commonEnd.topicId(), record.offset());
+            if (earlierEnd == null) {
+                startOffset = record.offset() + 1;
+            } else {
+                endOffset = earlierEnd.copyOffset();
+            }
             continueSearch();
         } else if (divergence.mayReuseEpochs()) {
             operation = new OriginComparison(scope, record, header, position -> narrowRange(record, header, position));
