@@ -4,6 +4,7 @@ import static io.sitemirror.testbed.checker.ScriptedHistory.EAST;
 import static io.sitemirror.testbed.checker.ScriptedHistory.HARBOR;
 import static io.sitemirror.testbed.checker.ScriptedHistory.NORTH;
 import static io.sitemirror.testbed.checker.ScriptedHistory.createRecord;
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -177,6 +178,19 @@ class RecordPromisesTest {
         history.appendRecord(EAST, new EventId(history.eastPartition.getId(), 0));
         checker.checkTopicNames(NORTH, List.of("north.orders"), 0);
         assertThat(history.finishRun()).containsOnly(entry(ViolationKind.RECORD_RETURNED_TO_ORIGIN, 4L));
+    }
+
+    @Test
+    void exactCopyOfAProducersRetryIsNoDuplicate() {
+        history.writeAndCopyRecords(1);
+        for (int site : List.of(NORTH, EAST, HARBOR)) {
+            history.appendRecords(site, 0);
+        }
+
+        expectFailure(
+                "chaos-counts-producer-retries",
+                "RECORD_DUPLICATED",
+                () -> assertThat(history.finishRun()).doesNotContainKey(ViolationKind.RECORD_DUPLICATED));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.migration;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,6 +91,20 @@ class MirrorMakerAdopterTest implements TargetCluster {
         foreign = false;
 
         assertThat(inspectTwice()).isNull();
+    }
+
+    /** Workers have appended five records, and the catalog with the adopted end was deleted. */
+    @Test
+    void secondAdoptionEndsBeforeTheWorkersRecords() {
+        assertThat(inspectTwice()).isEqualTo(ADOPTED);
+        logs[0] = new LogOffsets(0, 15, 15);
+
+        Decision decision = inspectTwice();
+
+        expectFailure(
+                "catalog-deletion-readopts-copy",
+                "copyEndOffset=15",
+                () -> assertThat(decision).isEqualTo(ADOPTED));
     }
 
     @Test
