@@ -67,6 +67,7 @@ final class CatalogCodec {
             message.getImportedAclBuilder()
                     .setOriginSite(acl.originSite())
                     .addAllOtherSites(acl.otherSites())
+                    .putAllCatalogIds(acl.catalogIds())
                     .setRule(TopicCodec.encodeAcl(acl.binding()));
         } else if (entry instanceof RequiredBatchSize size) {
             message.getRequiredBatchSizeBuilder().setName(size.name()).setSizeInBytes(size.sizeInBytes());
@@ -138,7 +139,8 @@ final class CatalogCodec {
                 new ImportedAcl(
                         message.getImportedAcl().getOriginSite(),
                         TopicCodec.decodeAcl(message.getImportedAcl().getRule()),
-                        Set.copyOf(message.getImportedAcl().getOtherSitesList()));
+                        Set.copyOf(message.getImportedAcl().getOtherSitesList()),
+                        Map.copyOf(message.getImportedAcl().getCatalogIdsMap()));
             case REQUIRED_BATCH_SIZE ->
                 new RequiredBatchSize(
                         message.getRequiredBatchSize().getName(),

@@ -107,10 +107,12 @@ public sealed interface CatalogEntry {
         }
     }
 
-    /** Marks an ACL as created by the workers. It precedes the ACL's creation and outlives its deletion. {@code otherSites} also have it. */
-    record ImportedAcl(String originSite, AclBinding binding, Set<String> otherSites) implements CatalogEntry {
+    /** Marks an ACL as created by the workers. It precedes the ACL's creation and outlives its deletion. {@code otherSites} also have it.
+     * {@code catalogIds} has the ID of each such site's catalog topic when it last listed the ACL, if that is known. */
+    record ImportedAcl(String originSite, AclBinding binding, Set<String> otherSites, Map<String, String> catalogIds)
+            implements CatalogEntry {
         public ImportedAcl(String originSite, AclBinding binding) {
-            this(originSite, binding, Set.of());
+            this(originSite, binding, Set.of(), Map.of());
         }
 
         @Override

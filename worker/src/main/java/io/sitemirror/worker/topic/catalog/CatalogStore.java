@@ -67,6 +67,7 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
 
     private final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
     private final CompletableFuture<SiteIdentity> identity = new CompletableFuture<>();
+    private volatile String catalogId = "";
     private final CompletableFuture<String> fatalError = new CompletableFuture<>();
     private final Set<CatalogEntry> pendingEntries = ConcurrentHashMap.newKeySet();
     private final Map<String, CatalogEntry> entries = new HashMap<>();
@@ -190,7 +191,13 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
         }
     }
 
+    /** Returns the catalog's topic ID, which is empty only before the catalog is loaded. */
+    public String getCatalogId() {
+        return catalogId;
+    }
+
     private void followTopic(Uuid topicId) {
+        catalogId = topicId.toString();
         TopicLossDetector lossDetector = new TopicLossDetector(() -> admin.describeTopic(CatalogLog.TOPIC), topicId);
         KafkaConsumer<byte[], byte[]> consumer =
                 consumers.createConsumer(List.of(CatalogLog.PARTITION), IsolationLevel.READ_UNCOMMITTED);

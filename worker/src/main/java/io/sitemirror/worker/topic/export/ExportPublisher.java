@@ -113,6 +113,7 @@ public final class ExportPublisher {
                     .setComplete(true)
                     .setAclsUnfiltered(next.aclsUnfiltered())
                     .setAclsListed(next.aclsListed())
+                    .setCatalogId(next.catalogId())
                     .build());
         }
 

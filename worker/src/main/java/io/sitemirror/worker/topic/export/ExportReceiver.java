@@ -66,7 +66,8 @@ public final class ExportReceiver implements ConnectionHandler {
                     new HashSet<>(acls),
                     update.getAclsListed(),
                     update.getAclsUnfiltered(),
-                    new HashMap<>(recordSizes)));
+                    new HashMap<>(recordSizes),
+                    update.getCatalogId()));
         }
     }
 

@@ -15,17 +15,28 @@ import org.apache.kafka.common.acl.AclBinding;
  * @param aclsUnfiltered false if the list omits the ACLs of topics and groups that are not mirrored, as that of an
  *     earlier release does, so that no denial may be revoked
  * @param recordSizes by name of a topic with a size limit, each partition's stored bytes per offset, or 0 if unknown
+ * @param catalogId the ID of the site's catalog topic, which a rebuild changes; empty for an earlier release
  */
 public record SiteExports(
         Map<String, OriginTopic> topics,
         Set<AclBinding> acls,
         boolean aclsListed,
         boolean aclsUnfiltered,
-        Map<String, List<Long>> recordSizes) {
+        Map<String, List<Long>> recordSizes,
+        String catalogId) {
     public static final SiteExports EMPTY = new SiteExports(Map.of(), Set.of(), false);
 
     public SiteExports(Map<String, OriginTopic> topics, Set<AclBinding> acls, boolean aclsListed) {
         this(topics, acls, aclsListed, aclsListed, Map.of());
+    }
+
+    public SiteExports(
+            Map<String, OriginTopic> topics,
+            Set<AclBinding> acls,
+            boolean aclsListed,
+            boolean aclsUnfiltered,
+            Map<String, List<Long>> recordSizes) {
+        this(topics, acls, aclsListed, aclsUnfiltered, recordSizes, "");
     }
 
     public List<Long> getRecordSizes(String name) {

@@ -106,21 +106,33 @@ final class AclReconciler {
         sitesByAcl.forEach((acl, sites) -> {
             String originSite = sites.first();
             ImportedAcl stored = importedAcls.get(acl);
+            Map<String, String> catalogIds = new HashMap<>(stored == null ? Map.of() : stored.catalogIds());
+            sites.forEach(site -> catalogIds.put(
+                    site, exports.getOrDefault(site, SiteExports.EMPTY).catalogId()));
             if (stored != null) {
                 Stream.concat(Stream.of(stored.originSite()), stored.otherSites().stream())
-                        .filter(site -> mayStillHaveAcl(site, exports))
+                        .filter(site -> mayStillHaveAcl(stored, site, exports))
                         .forEach(sites::add);
             }
+            catalogIds.keySet().retainAll(sites);
             sites.remove(originSite);
-            expectedAcls.put(acl, new ImportedAcl(originSite, acl, Set.copyOf(sites)));
+            expectedAcls.put(acl, new ImportedAcl(originSite, acl, Set.copyOf(sites), Map.copyOf(catalogIds)));
         });
         return expectedAcls;
     }
 
     /** Returns whether {@code site} is configured, and has not sent a list that could show a deletion. */
-    private boolean mayStillHaveAcl(String site, Map<String, SiteExports> exports) {
+    private boolean mayStillHaveAcl(ImportedAcl entry, String site, Map<String, SiteExports> exports) {
         return context.config().get().sites().containsKey(site)
-                && !exports.getOrDefault(site, SiteExports.EMPTY).aclsUnfiltered();
+                && (!exports.getOrDefault(site, SiteExports.EMPTY).aclsUnfiltered()
+                        || isRebuiltSince(entry, site, exports));
+    }
+
+    /** A rebuilt cluster lacks the ACLs of the former one, although nobody has deleted them. */
+    private static boolean isRebuiltSince(ImportedAcl entry, String site, Map<String, SiteExports> exports) {
+        String listedId = entry.catalogIds().getOrDefault(site, "");
+        String currentId = exports.getOrDefault(site, SiteExports.EMPTY).catalogId();
+        return !listedId.isEmpty() && !currentId.isEmpty() && !listedId.equals(currentId);
     }
 
     /** Creates {@code ownGrants} first, and then applies all changes that restrict access before any that extends it. */
@@ -181,12 +193,15 @@ final class AclReconciler {
     /** Returns whether the absence of {@code entry} from {@code exports} proves its deletion. */
     private boolean isRevocable(ImportedAcl entry, Map<String, SiteExports> exports) {
         SiteExports originExports = exports.getOrDefault(entry.originSite(), SiteExports.EMPTY);
+        if (isRebuiltSince(entry, entry.originSite(), exports)) {
+            return false;
+        }
         if (!isDenial(entry.binding())) {
             return originExports.aclsListed() || workerGrants.isOwnGrant(entry);
         }
         // A group has the same name at every site, so several can have the same denial.
         return originExports.aclsUnfiltered()
-                && entry.otherSites().stream().noneMatch(site -> mayStillHaveAcl(site, exports));
+                && entry.otherSites().stream().noneMatch(site -> mayStillHaveAcl(entry, site, exports));
     }
 
     private static boolean isDenial(AclBinding acl) {

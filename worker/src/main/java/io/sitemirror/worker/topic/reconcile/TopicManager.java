@@ -139,7 +139,13 @@ public final class TopicManager implements AutoCloseable {
                 topics.keySet().removeIf(name -> !config.hasFlow(context.site(), target, name));
                 Map<String, List<Long>> sizes = new HashMap<>(exports.recordSizes());
                 sizes.keySet().retainAll(topics.keySet());
-                return new SiteExports(topics, exports.acls(), exports.aclsListed(), exports.aclsUnfiltered(), sizes);
+                return new SiteExports(
+                        topics,
+                        exports.acls(),
+                        exports.aclsListed(),
+                        exports.aclsUnfiltered(),
+                        sizes,
+                        context.store().getCatalogId());
             });
         }
     }

@@ -56,7 +56,8 @@ class CatalogCodecTest {
                 new CatalogEntry.Copy(CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true)
                         .topic()
                         .withHistory(new CopyHistory(true, 2, 3, true, 4))),
-                new CatalogEntry.ImportedAcl("north", ACL, Set.of("east")))) {
+                new CatalogEntry.ImportedAcl("north", ACL, Set.of("east"), Map.of()),
+                new CatalogEntry.ImportedAcl("north", ACL, Set.of(), Map.of("north", "catalog-id")))) {
             assertThat(CatalogCodec.decodeEntry(CatalogCodec.encodeEntry(entry)))
                     .isEqualTo(entry);
             DecoderFuzzer.fuzzDecoder(

@@ -73,8 +73,8 @@ class ExportProtocolTest {
     void sendsAndRemovesRecordSizes() {
         SiteExports exports = createExports(0, 2);
 
-        publishAndVerify(
-                new SiteExports(exports.topics(), exports.acls(), true, true, Map.of("topic-1", List.of(0L, 70L))));
+        publishAndVerify(new SiteExports(
+                exports.topics(), exports.acls(), true, true, Map.of("topic-1", List.of(0L, 70L)), "catalog-id"));
         publishAndVerify(exports);
     }
 

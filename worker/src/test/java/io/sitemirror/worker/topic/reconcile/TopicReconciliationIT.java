@@ -602,6 +602,29 @@ class TopicReconciliationIT {
     }
 
     @Test
+    void keepsTheAclsOfARebuiltOriginUntilItHasListedAndDeletedThem() {
+        AclBinding denial = createAcl(GROUP, "rebuilt-denied", "rebuilt", DENY, AclOperation.READ);
+        AclBinding grant = createAcl(GROUP, "rebuilt-allowed", "rebuilt", ALLOW, AclOperation.READ);
+        AclBinding marker = createAcl(GROUP, "rebuilt-marker", "rebuilt", ALLOW, AclOperation.READ);
+        exportAcls("former", denial, grant);
+        waitForAcls("User:rebuilt", denial, grant);
+
+        exportAcls("current", marker);
+        waitForAcls("User:rebuilt", denial, grant, marker);
+
+        exportAcls("current", denial, grant);
+        waitForAcls("User:rebuilt", denial, grant);
+        exportAcls("current");
+        waitForAcls("User:rebuilt");
+        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
+                .noneMatch(entry -> entry.binding().pattern().name().startsWith("rebuilt-")));
+    }
+
+    private void exportAcls(String catalogId, AclBinding... acls) {
+        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(acls), true, true, Map.of(), catalogId));
+    }
+
+    @Test
     void importedAclLeavesTheWorkersAccessInAClusterThatAllowsEveryone() {
         String copy = "north.open";
         AclBinding groupDenial = createAcl(GROUP, "open-readers", "reader", DENY, AclOperation.READ);
