@@ -96,6 +96,11 @@ public interface OffsetTranslator {
     /** Returns the local log start, or -1 during its lookup. The change listener need not be called. */
     long findLogStart(TopicPartition partition);
 
+    /** Returns whether the last known log start is above offset 0. */
+    default boolean hasDeletedRecords(TopicPartition partition) {
+        return findLogStart(partition) > 0;
+    }
+
     /** Like {@link #findLogStart}, for the log end at {@code nanoTime} or later. */
     long findLogEnd(TopicPartition partition, long nanoTime);
 

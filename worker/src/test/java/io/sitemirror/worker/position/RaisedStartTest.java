@@ -16,8 +16,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RaisedStartTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
+    private static final OriginPartition SECOND_PARTITION = new OriginPartition("north", "orders", 1);
 
     private final CopyingMesh mesh = new CopyingMesh(1);
+
+    /** The partition in which the scenario commits, deletes and fetches. */
+    private OriginPartition partition = PARTITION;
 
     @BeforeEach
     void copyRecords() {
@@ -128,22 +132,138 @@ class RaisedStartTest {
                 () -> assertThat(fetchIndex(source)).isEqualTo(10));
     }
 
+    @ParameterizedTest
+    @CsvSource({"north, harbor, east", "harbor, north, east", "east, harbor, north"})
+    void otherSitesKeepTheRecordsBeforeARaisedSeed(String source, String target, String third) {
+        seedPartition(source);
+        deleteRecordsBefore(target, 30);
+        assertThat(fetchIndex(target)).isEqualTo(30);
+
+        commitAndWait(target, 40);
+        commitAndWait(target, 50);
+        assertThat(fetchIndex(source)).isZero();
+        assertThat(fetchIndex(third)).isZero();
+
+        commitAndWait(source, 55);
+        assertThat(fetchIndex(target)).isEqualTo(55);
+        assertThat(fetchIndex(third)).isEqualTo(55);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"north, harbor, 20, 20", "north, harbor, 30, 40", "harbor, north, 20, 20", "harbor, north, 30, 40"})
+    void raisedSeedHoldsASiteOnlyAtARetainedRecord(String source, String target, int startIndex, int expectedIndex) {
+        seedPartition(source);
+        deleteRecordsBefore(source, startIndex);
+        deleteRecordsBefore("east", startIndex);
+        deleteRecordsBefore(target, 30);
+
+        commitAndWait(target, 40);
+
+        assertThat(fetchIndex(source)).isEqualTo(expectedIndex);
+        assertThat(fetchIndex("east")).isEqualTo(expectedIndex);
+    }
+
+    @Test
+    void seedOfAGroupThatHasNotMovedHoldsNoSite() {
+        deleteRecordsBefore("harbor", 30);
+        seedPartition("harbor");
+
+        commitAndWait("harbor", 40);
+
+        assertThat(fetchIndex("north")).isEqualTo(40);
+        assertThat(fetchIndex("east")).isEqualTo(40);
+    }
+
+    @Test
+    void otherSitesFollowAResetOfARaisedSeed() {
+        seedPartition("north");
+        deleteRecordsBefore("harbor", 30);
+
+        resetAtHarbor(45);
+
+        assertThat(fetchIndex("north")).isEqualTo(45);
+        assertThat(fetchIndex("east")).isEqualTo(45);
+    }
+
+    @Test
+    void otherSitesKeepTheRecordsBeforeTheRaisedSeedOfAnAddedPartition() {
+        commitAndWait("north", 10);
+        addSecondPartition();
+        partition = SECOND_PARTITION;
+        deleteRecordsBefore("harbor", 30);
+        assertThat(fetchIndex("harbor")).isEqualTo(30);
+
+        commitAndWait("harbor", 40);
+
+        assertThat(fetchIndex("north")).isZero();
+    }
+
+    @Test
+    void moveOfAnAssignedConsumerWithoutLeaderEpochsHasItsGap() {
+        commitWithoutLeaderEpoch("north", 10);
+        deleteRecordsBefore("harbor", 30);
+
+        commitWithoutLeaderEpoch("harbor", 40);
+        commitWithoutLeaderEpoch("harbor", 50);
+
+        assertThat(fetchIndex("north")).isEqualTo(10);
+        assertThat(fetchIndex("east")).isEqualTo(10);
+    }
+
+    @Test
+    void otherSitesFollowAResetWhereAnAssignedConsumerHasNeverCommitted() {
+        commitAndWait("north", 10);
+        deleteRecordsBefore("harbor", 30);
+
+        resetAtHarbor(45);
+
+        KnownBug.expectFailure(
+                "raised-start-passes-records",
+                "but was: 10",
+                () -> assertThat(fetchIndex("north")).isEqualTo(45));
+        commitWithoutLeaderEpoch("north", 45);
+        commitAndWait("harbor", 50);
+        assertThat(fetchIndex("east")).as("position after a reset at north too").isEqualTo(50);
+    }
+
+    /** Runs a member at {@code siteName} that commits only in another partition of the topic. */
+    private void seedPartition(String siteName) {
+        addSecondPartition();
+        CopyingSite site = mesh.getSite(siteName);
+        site.coordinator.setSubscribedTopics(
+                GROUP, List.of(site.findLog(PARTITION).partition.topic()));
+        partition = SECOND_PARTITION;
+        commitAndWait(siteName, 5);
+        partition = PARTITION;
+        site.coordinator.setSubscribedTopics(GROUP, List.of());
+        mesh.advanceSeconds(10);
+    }
+
+    private void addSecondPartition() {
+        mesh.getSite("north").addPartition(SECOND_PARTITION.topic());
+        mesh.advanceSeconds(70);
+        mesh.sites.forEach(
+                site -> assertThat(site.findLog(SECOND_PARTITION).getEndIndex()).isGreaterThan(60));
+    }
+
     private void resetAtHarbor(int index) {
-        NumberedLog log = mesh.getSite("harbor").findLog(PARTITION);
-        mesh.getSite("harbor")
-                .coordinator
-                .commitOffset(GROUP, log.partition, new OffsetAndMetadata(log.toOffset(index)));
+        commitWithoutLeaderEpoch("harbor", index);
+    }
+
+    private void commitWithoutLeaderEpoch(String site, int index) {
+        NumberedLog log = mesh.getSite(site).findLog(partition);
+        mesh.getSite(site).coordinator.commitOffset(GROUP, log.partition, new OffsetAndMetadata(log.toOffset(index)));
         mesh.advanceSeconds(30);
     }
 
     private void deleteRecordsBefore(String site, int index) {
-        NumberedLog log = mesh.getSite(site).findLog(PARTITION);
+        NumberedLog log = mesh.getSite(site).findLog(partition);
         log.log.deleteRecordsBefore(log.getEntry(index).offset());
         mesh.advanceSeconds(10);
     }
 
     private void commitAndWait(String site, int index) {
-        NumberedLog log = mesh.getSite(site).findLog(PARTITION);
+        NumberedLog log = mesh.getSite(site).findLog(partition);
         mesh.getSite(site)
                 .coordinator
                 .commitOffset(GROUP, log.partition, new OffsetAndMetadata(log.toOffset(index), Optional.of(0), ""));
@@ -151,7 +271,7 @@ class RaisedStartTest {
     }
 
     private int fetchIndex(String site) {
-        NumberedLog log = mesh.getSite(site).findLog(PARTITION);
+        NumberedLog log = mesh.getSite(site).findLog(partition);
         return log.toIndex(
                 mesh.getSite(site).coordinator.fetchOffset(GROUP, log.partition).offset());
     }

@@ -190,6 +190,12 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
+    public boolean hasDeletedRecords(TopicPartition partition) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator != null && translator.log.isLoaded() && translator.log.getStartOffset() > 0;
+    }
+
+    @Override
     public long findLogEnd(TopicPartition partition, long nanoTime) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null || !translator.log.isLoaded()

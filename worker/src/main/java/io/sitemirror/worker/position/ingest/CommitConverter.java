@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -146,11 +147,21 @@ public final class CommitConverter {
             return converted;
         }
         List<Checkpoint> previous = listPreviousCheckpoints(position);
-        if (isForwardReset(commit, converted, previous) && offset > offsets.findLogStart(partition)) {
+        if (offsets.hasDeletedRecords(partition)
+                && previous.stream().noneMatch(other -> other.version().kind() == CheckpointVersion.Kind.COMMIT)) {
+            previous = selectCurrentCheckpoints(position.getCheckpoints());
+        }
+        if (isForwardReset(commit, converted, previous)
+                && offset > offsets.findLogStart(partition)
+                && canDistinguishReset(position, previous)) {
             return converted;
         }
-        return new RaisedStartGaps(offsets, partition, previous, previous.contains(own) ? own : null)
-                .addGaps(converted, offset);
+        // Every site infers passive seeds, so the local one does not show that the group has run here.
+        boolean hasRunHere = own != null
+                && previous.contains(own)
+                && !(own.version().kind() == CheckpointVersion.Kind.SEED
+                        && own.version().passive());
+        return new RaisedStartGaps(offsets, partition, previous, hasRunHere ? own : null).addGaps(converted, offset);
     }
 
     /** Such a reset passes the unread records on purpose. */
@@ -166,12 +177,26 @@ public final class CommitConverter {
                                         < converted.position().offset());
     }
 
+    /** The first commit of an {@code assign()} consumer without leader epochs equals a reset. */
+    private static boolean canDistinguishReset(PositionState position, List<Checkpoint> previous) {
+        boolean seeded =
+                previous.stream().anyMatch(checkpoint -> checkpoint.version().kind() == CheckpointVersion.Kind.SEED);
+        return position.getHistory().hasLeaderEpoch()
+                || (seeded ? position.group.positions.values().stream() : Stream.of(position))
+                        .flatMap(other -> other.getVersions().stream())
+                        .anyMatch(version -> version.details().patterns() != null);
+    }
+
     /** Returns the checkpoints that were current before the unconverted commit, except seeds in the current topic. */
     private List<Checkpoint> listPreviousCheckpoints(PositionState position) {
         List<Checkpoint> checkpoints = position.getCheckpoints();
         Uuid topicId = getOriginId(position.partition);
         checkpoints.removeIf(checkpoint -> checkpoint.version().kind() == CheckpointVersion.Kind.SEED
                 && checkpoint.position().topicId().equals(topicId));
+        return selectCurrentCheckpoints(checkpoints);
+    }
+
+    private List<Checkpoint> selectCurrentCheckpoints(List<Checkpoint> checkpoints) {
         List<CheckpointVersion> current = MergeResult.of(
                         checkpoints.stream().map(Checkpoint::version).toList(), null)
                 .getCandidates(state.getScope().site());

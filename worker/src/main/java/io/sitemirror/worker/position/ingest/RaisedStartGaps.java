@@ -32,7 +32,10 @@ record RaisedStartGaps(
         List<OriginGap> gaps = checkpoint.version().details().gaps();
         boolean sameLineage = own != null
                 && own.version().lineage().includes(checkpoint.version().lineage());
-        return (gaps != null && !gaps.isEmpty()) || isStartOfRun(checkpoint, sameLineage ? own : null);
+        return (gaps != null && !gaps.isEmpty())
+                || (checkpoint.version().kind() == CheckpointVersion.Kind.SEED
+                        && (own == null || own.version().kind() != CheckpointVersion.Kind.COMMIT))
+                || isStartOfRun(checkpoint, sameLineage ? own : null);
     }
 
     /** Returns {@code commit}, which is that of the local {@code offset}, with its gaps; or null while a lookup is pending. */
@@ -75,7 +78,7 @@ record RaisedStartGaps(
     private static boolean isStartOfRun(Checkpoint checkpoint, @Nullable Checkpoint own) {
         CommitDetails details = checkpoint.version().details();
         return (own == null || !own.isAtOrAfter(checkpoint))
-                && checkpoint.version().kind() == CheckpointVersion.Kind.COMMIT
+                && checkpoint.version().kind() != CheckpointVersion.Kind.RETIRED
                 && details.exact()
                 && !details.foreign();
     }

@@ -49,7 +49,7 @@ public final class CommitHistory {
     }
 
     /** Returns whether the consumer commits leader epochs, so that a commit without one is an operator's reset. */
-    boolean hasLeaderEpoch() {
+    public boolean hasLeaderEpoch() {
         return remainingResetCount > 0;
     }
 

@@ -87,6 +87,9 @@ public final class PositionState {
     /** Whether the local inferred seed is committed only at other sites, because its partition is older than the group. */
     private boolean seedRemoteOnly;
 
+    /** Whether the imported offset, or one that is being written, is the translation of a seed. */
+    private boolean seedTranslated;
+
     // The remaining fields are not stored.
 
     /** Null once the position is removed. */
@@ -109,9 +112,6 @@ public final class PositionState {
 
     /** Whether the last translation, which may not be committed yet, was clamped. */
     private boolean clamped;
-
-    /** Whether the imported offset, or one that is being written, is the translation of a seed. */
-    private boolean seedTranslated;
 
     /** The commits in applications' open transactions. */
     private int openCommitCount;
@@ -461,6 +461,7 @@ public final class PositionState {
                 .setRetirementTimeMs(retirementTimeMs)
                 .setRemovalPending(removalPending)
                 .setSeedDue(seedDue)
+                .setSeedTranslated(seedTranslated)
                 .setSeedPresumed(seedPresumed)
                 .setSeedRemoteOnly(seedRemoteOnly)
                 .setLastActiveSite(group.isLastActiveSite())
@@ -488,6 +489,7 @@ public final class PositionState {
         removalPending = stored.getRemovalPending();
         seedDue = stored.getSeedDue();
         seedRemoteOnly = stored.getSeedRemoteOnly();
+        seedTranslated = stored.getSeedTranslated();
         seedPresumed = stored.getSeedPresumed();
         group.setLastActiveSite(stored.getLastActiveSite());
         checkpointsOutdated = stored.getCheckpointsOutdated();
@@ -535,6 +537,7 @@ public final class PositionState {
         displaced |= hasOwnCommit() && isSubscribed();
         checkpointsOutdated = replayed;
         translationExact = false;
+        seedTranslated &= !replayed;
         rewindCheckpointLost |= unstoredRewind;
         refreshDue = false;
         overlap = null;

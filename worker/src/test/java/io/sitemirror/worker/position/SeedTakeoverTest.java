@@ -1,0 +1,36 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.position.state.PositionState;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A seed that counted as an offset which the group has reached would hold its position before every earlier lost tail. */
+class SeedTakeoverTest extends CommitScenario {
+    @Test
+    void successorDoesNotTakeATranslatedSeedForAReachedOffset() {
+        runConsumer(north, ORIGIN, 150);
+        mesh.advanceSeconds(15);
+        assertThat(harbor.fetchPosition(GROUP, "east")).isZero();
+        harbor.killWorkers();
+        north.commitPosition(GROUP, "east", 200);
+        mesh.advanceSeconds(3);
+        harbor.lookupDelay = Duration.ofSeconds(20);
+
+        harbor.restoreWorkers();
+        mesh.advanceSeconds(10);
+        assertThat(listReachedOffsets()).containsExactly(PositionState.NO_OFFSET);
+
+        mesh.advanceSeconds(40);
+        assertThat(listReachedOffsets()).containsExactly(200 + harbor.getShift("east"));
+    }
+
+    private List<Long> listReachedOffsets() {
+        return getRunningShards(harbor).stream()
+                .flatMap(shard -> shard.state.getPositions(harbor.getPartition("east")).stream())
+                .map(PositionState::getReachedOffset)
+                .toList();
+    }
+}
