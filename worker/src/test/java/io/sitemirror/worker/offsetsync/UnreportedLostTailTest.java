@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -74,6 +75,36 @@ class UnreportedLostTailTest extends SyncScenario {
 
         copyNextEpoch(112, 125);
         assertThat(translation).hasValue(new LocalPosition(21, Kind.EXACT));
+    }
+
+    /** Workers publish the position of each clamped translation, and the interceptor drops the records before it. */
+    @Test
+    void interceptorAtACopyThatIsCutOffDeliversTheLostTail() {
+        LocalPosition translation = watchTranslation(120, null, 3).get();
+        OriginHeader lostRecord = new OriginHeader(origin.getTopicId(), 0, 104);
+
+        boolean dropped = translation.kind() == Kind.CLAMPED
+                && lostRecord.isBefore(new OriginPosition(origin.getTopicId(), 1, 120));
+
+        KnownBug.expectFailure(
+                "unseen-lost-tail",
+                "lost record is dropped",
+                () -> assertThat(dropped).as("lost record is dropped").isFalse());
+    }
+
+    @Test
+    void lostRecordsThatWereInFlightDoNotValidateTheCopyEnd() {
+        AtomicReference<LocalPosition> translation = watchTranslation(120, null, 3);
+        copyRecords(110, 112);
+        site.advanceSeconds(1);
+        long groupOffset = translation.get().offset();
+
+        recorder.recordStart(createPosition(104));
+        copyNextEpoch(104, 125);
+
+        long offset = watchTranslation(120, null, groupOffset).get().offset();
+        KnownBug.expectFailure(
+                "unseen-lost-tail", "but was: 29L", () -> assertThat(offset).isEqualTo(5));
     }
 
     private void copyNextEpoch(long startOffset, long endOffset) {

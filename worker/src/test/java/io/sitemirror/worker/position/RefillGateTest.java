@@ -118,6 +118,26 @@ class RefillGateTest extends CommitScenario {
                 () -> assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(200));
     }
 
+    @Test
+    void memberThatJoinedAfterTheReleaseDoesNotHoldTheCopyAfterARestart() {
+        commitAndWait(east, 200);
+        mesh.advanceSeconds(10);
+        recreateCopy();
+        mesh.advanceSeconds(4);
+        assertHeld(false);
+        east.setEndOffset(ORIGIN, 1_000);
+        mesh.advanceSeconds(5);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(5);
+
+        restartWorkers(east);
+        mesh.advanceSeconds(6);
+
+        KnownBug.expectFailure("copy-deleted-under-consumer", "copy is held", () -> assertHeld(false));
+        mesh.advanceSeconds(360);
+        assertHeld(false);
+    }
+
     private void runConsumerAndRecreateCopy() {
         east.joinGroup(GROUP, List.of(ORIGIN));
         commitAndWait(east, 200);
