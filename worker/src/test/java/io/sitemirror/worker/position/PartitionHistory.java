@@ -85,7 +85,8 @@ final class PartitionHistory {
 
     /** Records that a consumer starts at {@code position}, which is the log start at {@code site}. */
     void addStartAtLogStart(String site, int position) {
-        if (hasCommitOutside(site)) {
+        // An offset that no site has committed is a seed.
+        if (hasCommitOutside(site) || !hasCommitAt(site)) {
             passedRecords
                     .computeIfAbsent(site, unused -> new BitSet())
                     .set(Math.min(getLowerBound(site), position), position);
