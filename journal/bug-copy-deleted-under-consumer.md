@@ -22,3 +22,7 @@ that starts within 6 minutes of it holds the copy too. If the hold had ended, th
 and a successor cannot convert it. The position is now stored as soon as the recreation is known.
 
 **Open.** An `assign()` consumer that neither polls nor commits is invisible to the brokers. `RefillGateTest.pausedAssignConsumerSkipsNoRecordOfTheRefilledCopy` is expected to fail.
+
+An independent test suspected that a worker's start holds a released copy again. It does, for 6 minutes, if a running group has no commit in a partition; this delay came with `replaced_ms`.
+`RefillGateTest.memberThatJoinedAfterTheReleaseDoesNotHoldTheCopyAfterARestart` is expected to fail. No fix was attempted. A log end above 0 does not show a release, because a held copy can get
+fence markers, so the release would have to be stored in the catalog.

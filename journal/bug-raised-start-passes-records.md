@@ -19,10 +19,26 @@ An independent test of this fix found a regression: a forward reset at the raise
 
 **Cost.** After a failback, the group repeats what it read at the target, and `failover` reports `diverged`. That also happens if retention deletes records between a consumer's first fetch and its first commit.
 
+## Seeds, and consumers without leader epochs
+
+An independent test of the fix found that a raised seed still skipped 499 records. A seed now starts a gap as a commit does, if the local log has deleted records. A subscription's seed at the
+committing site starts none, because that group has not moved. The same tester suspected, correctly, that the exemption of resets lost the gap of an `assign()` consumer without leader epochs,
+whose first commit equals a reset. It now applies only to groups that subscribe, or have committed a leader epoch at that site.
+
+| Failed attempt | Result |
+|---|---|
+| Only the seeds of a subscription start a gap, not inferred ones | The scenario passed, but the reproduction against brokers, which creates its topic, still skipped. |
+| Look up the log start for each conversion that may have a gap | Seeds 289 and 292 of `PositionSimulationTest`, which have no retention, failed; neither was traced. The cached start needs no request. |
+
+`PositionSimulationTest.failoverSeesARecentDeletionInAnUnreadTopic` required the skip, so the oracle's lower bound now also stops at a raised seed.
+The cost is that a group which chose `latest` without configuring it for the workers reads the older records after a failback, as it would from any seed.
+
 ## Open
 
 | Case without a gap | State | Expected failure in `RaisedStartTest` |
 |---|---|---|
 | Records are deleted between two commits at one site | The commits equal those of a consumer that has read them. | `otherSitesKeepTheUnreadRecordsThatTheGroupsOwnSiteDeleted` |
 | The first commit comes within 5 s of the deletion, while the log start is cached | An attempt made each run's first commit wait for a lookup of the log start. It passed this test, but seeds 62 and 433 of `PositionSimulationTest` then failed, with a false rewind after a compaction and a refused failover. Whether the wait caused them or only changed the histories was not determined, so it was not kept. | `startDirectlyAfterTheDeletionHasItsGap` |
-| The raised position is a seed | Not attempted. A gap from each seed would also hold groups that chose `latest`. | None |
+
+`otherSitesFollowAResetWhereAnAssignedConsumerHasNeverCommitted` is expected to fail for the opposite reason: that reset gets a gap. Following it was tried first, and caused the skip above.
+Separating the two needs checkpoints that say whether the group commits leader epochs, which was not attempted.

@@ -11,7 +11,10 @@
 - the copy knows to be lost (`GapSearch.limitOriginTranslation`), or
 - the position's leader epoch may have replaced, until the copy has advanced since the worker first saw that epoch (`CopyEndValidation`). The origin validates the copy's end in each fetch.
 
-No format changes, and a position that has already passed a tail stays where it is.
+A position that has already passed a tail stays where it is.
+
+An independent test noticed that a takeover forgot whether the group's offset was a seed. The successor took it for a reached offset, which holds a position before tails that are older than the group.
+The state now has `seed_translated`; see `SeedTakeoverTest`.
 
 | Rejected | Reason |
 |---|---|
@@ -36,3 +39,4 @@ The reported age omits that wait, which is a regression: seed 111 of `PositionSi
 | The tail was written after the last sample and replaced before the commit | No fix is possible: a client that keeps its first leader epoch leaves the same log, samples and commit. |
 
 Three cases of `OpenTranslationBugTest` show the first and the last, and are expected to fail.
+So are `interceptorAtACopyThatIsCutOffDeliversTheLostTail` and `lostRecordsThatWereInFlightDoNotValidateTheCopyEnd` in `UnreportedLostTailTest`, for the other two.
