@@ -9,7 +9,7 @@ is then an ordinary divergence. The divergence search, the gap search and `verif
 The first change only reported `duplicate_records`; that report is gone.
 
 **Tests.** `RestoredOriginTest` (10 of its 12 new cases), `OriginGapTranslationTest.restoreThatUndoesARecreationRepeatsAndSkipsNothing` and
-`CopyVerifierIT.findsNoDifferenceIfARestoreUndidARecreation` failed without the fix. The seeded simulations do not generate this fault.
+`CopyVerifierIT.findsNoDifferenceIfARestoreUndidARecreation` failed without the fix. The reproduction now has no duplicate. The seeded simulations do not generate this fault.
 
 **Cost and limits, from reading.** One more subscription. The map keeps 16 segments, so an older topic is still copied again. A group whose last record belongs to the
 undone topic starts at the restored origin's log start if it moves there.
