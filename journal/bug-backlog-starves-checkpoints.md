@@ -20,6 +20,7 @@ All ran on 32 vCPUs of shared hosts. Times are in seconds. A star marks a run wh
 | The same above 2 s | 925 | Stopped after 600 s\* | |
 | a6ff76c | 931-933 | 38.5, 27.2, 17.1 | 46.4, 42.9, 37.6 |
 | 3. As 2, above 2 s; the floor follows the producers (2280dee); alternating with the row above | 931-933 | 8.6, 12.4, 8.4 | 254.8, 238.8, 212.4 |
+| 4. As 3, with a [measured floor](bug-throttled-backlog-grows.md) and a rise of 5% to 20% (9538749); not alternated | 961-963 | 11.2, 6.4, 9.2 | 183.4, 170.9, 173.9 |
 
 Design 2 also ran as plain `bench recovery --kill-worker`, which leaves Harbor one worker. Seed 923 did not recover: the load was not sustained, the age reached 83 s,
 and 11.9 million reads of copies were missing when the checker gave up. Its logs were not kept, so the cause is unknown. Seed 926 did not start, because
@@ -35,6 +36,10 @@ Designs 2 and 3 had temporary traces: per second in workers and checker for 2, a
 - In seeds 931-933 the observations were up to 26.0, 16.0 and 9.5 s late with a6ff76c, and 5.1, 7.0 and 3.0 s with 2280dee. All these ages are therefore loose upper bounds.
   The checker was not changed. The violation of seed 932 began in the second of its latest observation, at the limit's first peak.
 - Seed 921 and one run of design 1 exceeded 10 s at the groups' first commits, before any backlog. That is a separate miss.
+- Design 4 also has [a heap leak fixed](bug-takeover-retains-first-batch.md); its three changes were not measured separately. Seed 961 exceeded 10 s at the first commits (11.2 s),
+  and about 140 s into the backlog (10.1 s), when a worker reported 8.9 s for an unknown reason. The link's return and the takeover stayed below 10 s in all six runs of both commands.
+- With one worker left, design 4 reached 12.6, 10.5 and 9.6 s, from 80 s into the backlog, while the workers reported at most 8.2 s.
+  [First commits](bug-import-limited-by-commit-rate.md) violated P5 in every run of that command, also with a6ff76c.
 
 ## Wrong guesses and failed attempts
 
@@ -45,5 +50,5 @@ Designs 2 and 3 had temporary traces: per second in workers and checker for 2, a
 
 ## Cost
 
-A recovery at the full load takes 5.5 times as long, and 1.2 to 1.4 times as long as the outage. A site whose positions are always over 2 s old recovers at the floor
-whatever its budget. Not tried: a slower rise, a threshold relative to a site's usual age, and an outage of 30 minutes.
+A recovery at the full load takes about four times as long, and 0.9 to 1.4 times as long as the outage. A site whose positions are always over 2 s old recovers at the floor
+whatever its budget. Not tried: a threshold relative to a site's usual age, and an outage of 30 minutes above 4% of the load.

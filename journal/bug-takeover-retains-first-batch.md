@@ -16,6 +16,7 @@ In a heap dump of a run with 600 partitions per site, this path held 86 of 184 M
 ## Fix
 
 `GapScan` drops the records when it completes. It costs nothing. `TakeoverMemoryTest` failed without it. No other path in that dump held appended records.
+With the same three seeds, 9538749 recovered with a largest sampled heap of 0.9 GB.
 
 ## Wrong guesses
 
