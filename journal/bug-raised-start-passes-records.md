@@ -15,7 +15,7 @@ translating the other. `failover` was then `ready` with 0 repeats. `TranslationS
 
 An independent test of this fix found a regression: a forward reset at the raised site got the gap too, so the other sites ignored it. Such a reset now gets none from `RaisedStartGaps`.
 
-**Tests.** `RaisedStartTest`. The oracle of `PositionSimulationTest` required the skip in 20 of 1,000 seeds; its lower bound now stops at the first record that a raised start passed.
+**Tests.** `RaisedStartTest`. The oracle of `PositionSimulationTest` required the skip in 20 of 1,000 seeds; its lower bound now stops at the first record that a raised start passed, at the sites that hold such a record. Exit code 0 of `failover` still requires the commit itself.
 
 **Cost.** After a failback, the group repeats what it read at the target, and `failover` reports `diverged`. That also happens if retention deletes records between a consumer's first fetch and its first commit.
 

@@ -217,7 +217,7 @@ the code, except where they name a run.
 Of seeds 1,000 to 3,999 of the position simulation, 32 fail at `a6ff76c` and 21 at `6a981ee`, each with its own oracles. The 21 are
 18 waits for a state partition, two refused failovers (1928, 3358) and one partition without an offset (2375, also at `a6ff76c`).
 
-## From `59b552d` to `b1c611c`
+## From `59b552d` to `1802468`
 
 The former versions of eight changed classes were also run against the newer worker.
 
@@ -234,7 +234,7 @@ The former versions of eight changed classes were also run against the newer wor
 | Change | What can now pass | State |
 |---|---|---|
 | `fbbdec3` exempts seed 111 from `REPORTED_AGE`. | Too low an age in that seed | A [regression](bug-unseen-lost-tail.md) of `c3195b6`, as are seeds 1385 and 3181, but not 2643 and 3454. It is a known issue, and the exemption is exact. |
-| `590467b`: what remains of the lower bound | A site that holds passed records may be before or after them. | Accepted. With the fix disabled, the former oracle passes its 1,000 seeds, and four cases of `RaisedStartTest` fail. |
+| `590467b`: what remains of the lower bound, which `114f352` extends to seeds | A site that holds passed records may be before or after them. | Accepted. With the fix disabled, the former oracle passes its 1,000 seeds, and four cases of `RaisedStartTest` fail. |
 | `5668500`: `ReserveSumTest` no longer adds six starting workers that are not seeds. | That sum still exceeds the budget. | Accepted: `RemoteSiteDiscoveryTest` shows that they do not dial. No test combines starting and evicted workers. |
 | `1781b3e`: `ConnectionRangeTest` assumes a limit of 100. | About 220 connections to a single broker with limits from 2,200 | Accepted: that is documented, and `RefusedConnectionIT` checks other clients at a real broker. |
 | `224ac8f`: `TopicReconciliationIT` has a named principal. | Anonymous workers are locked out. | That is an open bug. Its expected failure in `WorkerGrantsTest` has no broker, so it asserts a grant instead of access. The other denials are as strict. |
@@ -247,7 +247,7 @@ The former versions of eight changed classes were also run against the newer wor
 | `644167b`, `f68ca83`: exemptions of the position simulation are removed. | Stricter |
 | `fbbdec3`: no wait between a deletion and `failover` | Stricter. The 1,000 seeds have the same violations with the wait. |
 | `d478ac7`: the seeded simulations use no relay between sites. | As strict. With relays, the 1,000 position seeds have the same violations. |
-| Expected failures became assertions, or moved to `SeedingTest`, `LongMetadataTest` and `SinkFaultTest`. | As strict or stricter |
+| Expected failures became assertions, or moved to `SeedingTest`, `LongMetadataTest`, `RestoredOriginTest` and `SinkFaultTest`. | As strict or stricter |
 
 ### Tests that had never failed
 
