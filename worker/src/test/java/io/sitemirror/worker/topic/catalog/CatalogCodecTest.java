@@ -84,7 +84,8 @@ class CatalogCodecTest {
                         "north.orders",
                         new Uuid(3, 4),
                         Map.of(2, new AdoptedPrefix(7, new OriginPosition(origin.topicId(), -1, 9), -1))));
-        assertThat(CatalogCodec.decodeEntry(HexFormat.of().parseHex("32210a056e6f727468121808021003180220032a012a3208557365723a6170703a012a")))
+        assertThat(CatalogCodec.decodeEntry(HexFormat.of()
+                        .parseHex("32210a056e6f727468121808021003180220032a012a3208557365723a6170703a012a")))
                 .isEqualTo(new CatalogEntry.ImportedAcl("north", ACL, Set.of(), Map.of()));
     }
 
