@@ -1,11 +1,12 @@
 # Wrong reports in further simulation seeds
 
-Open; no fix was attempted. **Found by** seeds 1,000 to 12,999 of the position simulation, in which `failover` never exited with 0 wrongly.
+Partly open. **Found by** seeds 1,000 to 12,999 of the position simulation, in which `failover` never exited with 0 wrongly.
 
-| Report | Seeds |
-|---|---|
-| Too low an age | 1385, 3181, 3454, 4866, 4904, 7213, 10571, 12593 |
-| `conflict resolved` for an exact move | 5616, 11690 |
-| `checkpoint pending` until the timeout | 1447 |
+| Report | Seeds | Cause |
+|---|---|---|
+| Too low an age | 3181; also the pinned seed 111 | [Open](bug-age-of-position-below-stalled-copy-end.md) |
+| Too low an age | 1385, 3454, 4866, 4904, 7213, 10571, 12593 | Not traced |
+| `conflict resolved` for an exact move | 5616, 11690 | Not traced |
+| `checkpoint pending` until the timeout | 1447 | [Fixed](bug-start-id-oscillates.md) |
 
-**Test.** `PositionSimulationTest.exactMoveSucceedsAndAgeIsAccurateInFurtherSeeds` is expected to fail.
+**Tests.** The traced causes have scripted tests. Seeds are not pinned for the others, because any change of the position code changes their histories.

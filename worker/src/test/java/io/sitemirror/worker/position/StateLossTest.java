@@ -106,6 +106,29 @@ class StateLossTest extends CommitScenario {
         mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
     }
 
+    /** Harbor knows East's run with its start ID, and North first receives it without one. */
+    @Test
+    void exportsEndAlthoughThePeersKnowARunWithDifferentStartIds() {
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(2);
+        commitAndWait(north, 110);
+        mesh.isolateSite(north);
+        commitAndWait(east, 200);
+        deleteState(east, false);
+        mesh.isolateSite(east);
+        mesh.advanceSeconds(5);
+        mesh.restoreAll();
+        mesh.advanceSeconds(30);
+
+        assertThat(new SimulatedCommands(mesh, report -> {})
+                        .describeGroup(east, GROUP)
+                        .orElseThrow()
+                        .getUnchangedMs())
+                .isGreaterThan(15_000);
+        assertPositions(200, 200, 200);
+        mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
+    }
+
     @Test
     void progressAfterARewindSurvivesTheLossOfTheStatesTail() {
         mesh.advanceSeconds(12);

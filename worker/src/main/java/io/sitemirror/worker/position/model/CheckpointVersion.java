@@ -193,6 +193,10 @@ public record CheckpointVersion(
                 || getRun() == former.getRun()
                 || (samePosition && !(hasRewinds && runs.includes(former.runs)));
         long startId = sameStart ? former.lineage.startId() : lineage.startId();
+        if (getRun() == former.getRun() && lineage.startId() != 0) {
+            // Two sites can return one run with different start IDs. The earliest known one wins in either order.
+            startId = startId == 0 ? lineage.startId() : Math.min(startId, lineage.startId());
+        }
         if (hasRewinds && startId == lineage.startId()) {
             return this;
         }

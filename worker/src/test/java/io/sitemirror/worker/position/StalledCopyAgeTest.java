@@ -1,0 +1,63 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.testing.KnownBug;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.Test;
+
+/** A commit that is older than the reported age is reflected as far as a stalled copy reaches. */
+class StalledCopyAgeTest {
+    private static final String GROUP = "billing";
+    private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
+
+    private final CopyingMesh mesh = new CopyingMesh(1);
+    private final CopyingSite north = mesh.getSite("north");
+    private final CopyingSite east = mesh.getSite("east");
+
+    @Test
+    void commitOfTheCopysLeaderEpochIsReflected() {
+        stallCopy();
+        commitLogEnd(0);
+
+        assertReflectedOrOld();
+    }
+
+    @Test
+    void commitOfALaterLeaderEpochIsReflected() {
+        stallCopy();
+        north.findLog(PARTITION).log.electLeader();
+        commitLogEnd(1);
+
+        KnownBug.expectFailure("age-of-position-below-stalled-copy-end", "age from north", this::assertReflectedOrOld);
+    }
+
+    private void stallCopy() {
+        north.addPartition(PARTITION.topic());
+        commitLogEnd(0);
+        east.feedStalled = true;
+        mesh.advanceSeconds(2);
+    }
+
+    private void commitLogEnd(int leaderEpoch) {
+        mesh.advanceSeconds(15);
+        NumberedLog log = north.findLog(PARTITION);
+        north.coordinator.commitOffset(
+                GROUP,
+                log.partition,
+                new OffsetAndMetadata(log.toOffset(log.getEndIndex()), Optional.of(leaderEpoch), ""));
+        mesh.advanceSeconds(10);
+    }
+
+    private void assertReflectedOrOld() {
+        NumberedLog copy = east.findLog(PARTITION);
+        int index =
+                copy.toIndex(east.coordinator.fetchOffset(GROUP, copy.partition).offset());
+        long minAgeMs = index == copy.getEndIndex() ? 0 : 10_000;
+        assertThat(east.getReportedStatus())
+                .as("age from north")
+                .anyMatch(status -> status.source().equals("north") && status.ageMs() >= minAgeMs);
+    }
+}
