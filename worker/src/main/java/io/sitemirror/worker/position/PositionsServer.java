@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.WorkerInfo;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,6 +37,7 @@ import org.apache.kafka.common.TopicPartition;
 final class PositionsServer implements Requests.Handler {
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration MATCH_TIMEOUT = Duration.ofSeconds(2);
+    private static final Pattern LITERAL_GROUP_ID = Pattern.compile("[\\w-]+");
     private static final String TOO_LARGE =
             "The report exceeds the message size limit; use a pattern that matches fewer groups.";
 
@@ -213,7 +216,7 @@ final class PositionsServer implements Requests.Handler {
                         .map(address -> decodeResponse(sendRequest.apply(address, bytes))))
                 .thenApply(merged -> {
                     boolean complete = !owners.isEmpty()
-                            && Set.copyOf(merged.getShardsList()).size() == owners.size();
+                            && coversRequest(Set.copyOf(merged.getShardsList()), owners.size(), request);
                     return PositionsResponse.newBuilder()
                             .addSites(name)
                             .addAllCompleteSites(complete ? List.of(name) : List.of())
@@ -223,6 +226,16 @@ final class PositionsServer implements Requests.Handler {
                                     .toList())
                             .build();
                 });
+    }
+
+    /** Returns whether {@code shards} hold every group that {@code request} can select. */
+    static boolean coversRequest(Set<Integer> shards, int shardCount, PositionsRequest request) {
+        Predicate<String> isCovered = group -> shards.contains(ClampedPosition.getGroupPartition(group, shardCount));
+        return shards.size() == shardCount
+                || (request.hasGroup()
+                        ? isCovered.test(request.getGroup())
+                        : Stream.of(request.getGroupPattern().split("\\|", -1))
+                                .allMatch(LITERAL_GROUP_ID.asMatchPredicate().and(isCovered)));
     }
 
     /** Returns an empty response for a worker that does not answer, which leaves its site incomplete. */

@@ -181,6 +181,36 @@ class CommitIsolationTest extends CommitScenario {
         assertThat(east.getProblemKinds()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupIsReadyWhileTheOffsetsPartitionOfAnotherIsUnwritable(boolean restarts) {
+        east.stopSite();
+        east.addShard();
+        east.restoreWorkers();
+        mesh.advanceSeconds(30);
+        SimulatedLog log = east.coordinator.getLog(GroupRecord.TOPIC, GROUP);
+        String otherGroup = IntStream.range(0, 100)
+                .mapToObj(index -> "other" + index)
+                .filter(name ->
+                        !east.coordinator.getLog(GroupRecord.TOPIC, name).equals(log))
+                .findFirst()
+                .orElseThrow();
+        log.setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
+        commitAndWait(north, 110);
+        SimulatedMesh.SITE_NAMES.forEach(origin -> north.commitPosition(otherGroup, origin, 50));
+        if (restarts) {
+            restartWorkers(east);
+        }
+        mesh.advanceSeconds(20);
+
+        for (int checkCount = 0; checkCount < 90; checkCount++) {
+            mesh.advanceSeconds(1);
+            assertThat(new SimulatedCommands(mesh, report -> {}).runFailover(east, otherGroup, Duration.ofSeconds(3)))
+                    .as("ready in check %d", checkCount)
+                    .isTrue();
+        }
+    }
+
     private static List<String> recordMarkerIds(SimulatedSite site) {
         List<String> markerIds = new ArrayList<>();
         site.dropMarkers((transactionalId, partition) -> !markerIds.add(transactionalId));

@@ -113,7 +113,7 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
         public void close() {}
     }
 
-    private PositionsResponse sendRequest(AbstractSite local, PositionsRequest request) {
+    PositionsResponse sendRequest(AbstractSite local, PositionsRequest request) {
         Transport transport = mesh.network.addWorker(local.name, new HostPort("command", 1));
         Map<AbstractSite, PositionsResponse.Builder> responses = new LinkedHashMap<>();
         Set<Connection> pending = new LinkedHashSet<>();
@@ -154,8 +154,10 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
             merged.addSites(site.name).addAllGroups(response.getGroupsList());
             SiteAssignment assignment = site.createAssignment();
             if (assignment != null
-                    && Set.copyOf(response.getShardsList()).size()
-                            == assignment.positionOwners().size()) {
+                    && PositionsServer.coversRequest(
+                            Set.copyOf(response.getShardsList()),
+                            assignment.positionOwners().size(),
+                            request)) {
                 merged.addCompleteSites(site.name);
             }
         });
