@@ -154,9 +154,14 @@ public final class StatusService {
         SiteStatus status = collectSiteStatus().join();
         Readiness readiness = new Readiness(status, ignoredSites, acceptedConditions);
         if (readiness.hasPresumedDarkSites()) {
-            status.peers().stream()
-                    .filter(peer -> peer.connectionCount() > 0 && !ignoredSites.contains(peer.site()))
-                    .forEach(peer -> readiness.checkPeerConnections(peer.site(), getConnectedSites(peer.site())));
+            List<String> connectedPeers = status.peers().stream()
+                    .filter(peer -> peer.connectionCount() > 0)
+                    .map(peer -> peer.site())
+                    .toList();
+            boolean allIgnored = ignoredSites.containsAll(connectedPeers);
+            connectedPeers.stream()
+                    .filter(peer -> allIgnored || !ignoredSites.contains(peer))
+                    .forEach(peer -> readiness.checkPeerConnections(peer, getConnectedSites(peer)));
         }
         return readiness;
     }

@@ -47,6 +47,16 @@ class DarkSiteConfirmationTest {
     }
 
     @Test
+    void ignoredPeerIsAskedIfNoOtherIsReachable() {
+        startHarbor(1);
+        assertThat(listFailuresAtEast("harbor")).singleElement().asString().contains("harbor reaches it");
+        assertThat(listFailuresAtEast("harbor", "north")).isEmpty();
+
+        startHarbor(0);
+        assertThat(listFailuresAtEast("harbor")).isEmpty();
+    }
+
+    @Test
     void siteThatNoPeerReachesIsNotAwaited() {
         startHarbor(0);
 
