@@ -39,7 +39,7 @@ export function drawLineChart(svg, samples) {
   [...latest.values.keys()].forEach((name, index) => {
     const color = SERIES_COLORS[index % SERIES_COLORS.length];
     const points = samples
-      .filter((sample) => sample.values.has(name))
+      .filter((sample) => Number.isFinite(sample.values.get(name)))
       .map((sample) => `${getX(sample.timeMs)},${getY(sample.values.get(name))}`);
     const legendX = PLOT.left + index * 90;
     svg.append(

@@ -70,7 +70,7 @@ function renderOverview(status) {
 
 function renderCharts(status) {
   const timeMs = Date.now();
-  const lag = new Map(status.flows.map((flow) => [flow.origin, getLagMs(flow) / 1000]));
+  const lag = new Map(status.flows.map((flow) => [flow.origin, getLagMs(flow) === null ? null : flow.lag_ms / 1000]));
   const age = new Map(status.checkpoints.map((checkpoint) => [checkpoint.source, checkpoint.age_ms / 1000]));
   history = [...history.filter((sample) => timeMs - sample.timeMs < HISTORY_MS), { timeMs, lag, age }];
   for (const name of ["lag", "age"]) {

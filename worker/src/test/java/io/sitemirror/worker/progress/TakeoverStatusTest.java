@@ -188,6 +188,22 @@ class TakeoverStatusTest {
         assertThat(status.flows().get(0).lagMs()).isEqualTo(CURRENT_FLOW.lagMs());
     }
 
+    /** The previous release stored no time for the leader's shard, whose index is 2. */
+    @Test
+    void lagContinuesAfterAnUpgradeDuringAnOutage() throws IOException {
+        storedOverrides.put(new ProgressKey(ProgressKey.Kind.RECORDS, "north", 2), Long.MAX_VALUE);
+        assignShards(SELF, SELF);
+        FlowStatus flow =
+                new FlowStatus("north", 3, 0, 0, 0, 0, 0, 0, 500, true, Long.MAX_VALUE, new CatchUpStatus(3, 500, 0));
+
+        long lagMs = getStatus(List.of(flow)).flows().get(0).lagMs();
+
+        KnownBug.expectFailure(
+                "lag-unknown-after-upgrade-in-outage",
+                "but was: 9007199254740991L",
+                () -> assertThat(lagMs).isEqualTo(40_000));
+    }
+
     private @Nullable Long getStoredTime(ProgressKey key) {
         if (storedOverrides.containsKey(key)) {
             return storedOverrides.get(key);
