@@ -7,6 +7,6 @@ at East without a commit. East's copy kept its bound of 7 days. No release had t
 
 **Fix.** It ignores the intersection over the sites that have had clients of the group. A site that does not answer, runs an earlier release or no longer knows the last subscription makes the seed count.
 
-**Test.** `UnmatchedTopicsTest`
+**Test.** `UnmatchedTopicsTest`; both cases failed with the union.
 
 **Cost.** More seeds lift a copy's retention, as all did in a6ff76c: while any site is dark, for a stopped group after a takeover, and for a group that left a site before the topic existed.
