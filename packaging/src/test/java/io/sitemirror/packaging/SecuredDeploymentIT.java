@@ -165,6 +165,12 @@ class SecuredDeploymentIT {
         for (SecuredSite site : sites) {
             site.grantDocumentedAcls(List.of("orders"), Testbed.SITES);
         }
+        String configText = north.readFile("sitemirror.yaml");
+        ObjectNode aclSyncConfig = (ObjectNode) JSON.readTree(configText);
+        aclSyncConfig.withObjectProperty("replication").put("sync-acls", true);
+        north.writeFile("sitemirror.yaml", aclSyncConfig.toPrettyString());
+        assertThat(north.runCommand(1, "check")).contains("lacks ALTER on cluster");
+        north.writeFile("sitemirror.yaml", configText);
         assertThat(north.runCommand(0, "check"))
                 .contains(
                         "OK      permissions",

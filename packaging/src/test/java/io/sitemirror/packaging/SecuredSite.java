@@ -50,6 +50,10 @@ final class SecuredSite implements AutoCloseable {
         Files.copy(directory.resolveSibling("kafka-ca.pem"), directory.resolve("kafka-ca.pem"));
     }
 
+    String readFile(String fileName) throws IOException {
+        return Files.readString(directory.resolve(fileName));
+    }
+
     void writeFile(String fileName, String content) throws IOException {
         Files.writeString(directory.resolve(fileName), content);
     }

@@ -7,16 +7,19 @@ import io.sitemirror.worker.topic.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.resource.Resource;
 
 /** Checks the principal's ACLs through authorized operations and probes, which change only an unused transactional ID. */
 final class PermissionCheck {
@@ -62,6 +65,9 @@ final class PermissionCheck {
         if (topics.config().groups().isIncluded(PROBE_NAME)) {
             requireAuthorized(admin.listConsumerGroupOffsets(PROBE_NAME).all(), "READ on group", "*");
         }
+        if (topics.config().replication().syncAcls()) {
+            requireClusterAlter();
+        }
         if (resourcesByMissingPermission.isEmpty()) {
             findings.addSuccess(
                     "permissions",
@@ -103,6 +109,17 @@ final class PermissionCheck {
                         .all(),
                 "CREATE on topic prefix",
                 prefix);
+    }
+
+    /** Alter implies the Describe that ACL sync also needs. */
+    private void requireClusterAlter() throws ExecutionException, InterruptedException {
+        Set<AclOperation> operations = admin.describeCluster(
+                        new DescribeClusterOptions().includeAuthorizedOperations(true))
+                .authorizedOperations()
+                .get();
+        if (operations != null && !operations.contains(AclOperation.ALTER)) {
+            addMissingPermission("ALTER on cluster", Resource.CLUSTER_NAME);
+        }
     }
 
     private void requireMirrorMakerProgress(String origin) throws ExecutionException, InterruptedException {
