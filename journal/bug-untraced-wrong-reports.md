@@ -9,4 +9,4 @@ Partly open. **Found by** seeds 1,000 to 12,999 of the position simulation, in w
 | `conflict resolved` for an exact move | 5616, 11690 | Not traced |
 | `checkpoint pending` until the timeout | 1447 | [Fixed](bug-start-id-oscillates.md) |
 
-**Tests.** The traced causes have scripted tests. Seeds are not pinned for the others, because any change of the position code changes their histories.
+**Tests.** The traced causes have scripted tests. For the others, seeds 3454 and 5616 are expected to fail in `PositionSimulationTest`; a change of the position code can change their histories.

@@ -273,6 +273,27 @@ class FailoverEvidenceTest extends PositionScenario {
         assertThat(runFailover(north, null).state()).isEqualTo(expected);
     }
 
+    @Test
+    void storedStreamsTopologyAtTheTargetMustCoverAnInputWithoutACommit() {
+        north.coordinator
+                .getLog(GroupRecord.TOPIC, READER)
+                .appendRecords(List.of(CoordinatorRecords.createTopology(READER, List.of("orders", "harbor.orders"))));
+        east.coordinator
+                .getLog(GroupRecord.TOPIC, READER)
+                .appendRecords(List.of(
+                        CoordinatorRecords.createTopology(READER, List.of("north.orders", "orders", "harbor.orders"))));
+        east.commitPosition(READER, "north", 400);
+        east.commitPosition(READER, "harbor", 400);
+        mesh.advanceSeconds(10);
+
+        State state = runFailover(north, null).state();
+
+        KnownBug.expectFailure(
+                "streams-input-without-commit",
+                "but was: SEEDED",
+                () -> assertThat(state).isEqualTo(State.WOULD_SKIP));
+    }
+
     @ParameterizedTest
     @CsvSource({"reader-counts-changelog, STATEFUL_STREAMS", "other-counts-changelog, READY"})
     void resetKeepsAStreamsApplicationStatefulWhileItsChangelogExists(String remainingChangelog, State expected) {

@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
@@ -171,6 +172,29 @@ class SeedingTest extends PositionScenario {
 
         assertThat(north.coordinator.fetchOffset(GROUP, AUDIT)).isNull();
         assertThat(east.coordinator.fetchOffset(GROUP, AUDIT)).isNotNull();
+    }
+
+    @Test
+    void takeoverBeforeTheFirstCommitKeepsTheSeedOfANewTopic() {
+        east.joinGroup("other", List.of(ORIGIN));
+        mesh.advanceSeconds(1);
+        addCopies(east, "orders-eu");
+        addCopies(north, "orders-eu");
+        mesh.advanceSeconds(15);
+        east.killWorkers();
+        east.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        east.commitPosition("other", ORIGIN, 5);
+        mesh.advanceSeconds(10);
+
+        assertThat(north.coordinator.fetchOffset("other", north.getPartition(ORIGIN)))
+                .isNotNull();
+        KnownBug.expectFailure(
+                "takeover-before-first-commit",
+                "not to be null",
+                () -> assertThat(north.coordinator.fetchOffset("other", new TopicPartition("harbor.orders-eu", 0)))
+                        .isNotNull());
     }
 
     @Test
