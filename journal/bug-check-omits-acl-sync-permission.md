@@ -8,4 +8,4 @@ Fixed. **Found by** an independent test of the operator's tools.
 
 **Open; no fix was attempted.** `TopicManager.reconcileSite` still creates copies after a failed ACL change.
 
-**Test.** `SecuredDeploymentIT` runs `check` with `sync-acls` and only the ACLs of the documented table. The open part has no test.
+**Test.** `SecuredDeploymentIT` runs `check` with `sync-acls` and only the ACLs of the documented table. `TopicReconciliationIT.copiesNoTopicWhoseDenialTheClusterRejects` is expected to fail.

@@ -71,6 +71,21 @@ public class PositionSimulationTest {
     }
 
     @Test
+    void positionsAreCorrectInFurtherSeeds() {
+        Map.of(16_530L, Oracle.WITHIN_LOG, 75_196L, Oracle.NO_FALSE_CONFLICT, 93_401L, Oracle.REWIND_KEPT)
+                .forEach((seed, oracle) -> {
+                    Set<Oracle> violations = new PositionSimulation(seed)
+                            .runEpisodes()
+                            .violations
+                            .keySet();
+                    KnownBug.expectFailure(
+                            "rare-position-histories",
+                            oracle.name(),
+                            () -> assertThat(violations).isEmpty());
+                });
+    }
+
+    @Test
     void detectsTranslationsPastTheirCheckpoints() {
         PositionSimulation simulation = new PositionSimulation(0);
         simulation.mesh.sites.forEach(site -> site.coordinator.translationFilter =

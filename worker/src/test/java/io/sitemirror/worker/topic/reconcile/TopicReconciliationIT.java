@@ -36,10 +36,13 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -658,6 +661,32 @@ class TopicReconciliationIT {
         }
         harbor.runCyclesUntil(() -> assertThat(describeAcls("User:worker"))
                 .noneMatch(acl -> acl.pattern().name().contains("open")));
+    }
+
+    @Test
+    void copiesNoTopicWhoseDenialTheClusterRejects() {
+        AclBinding rejectedDenial = new AclBinding(
+                new ResourcePattern(TOPIC, "unprotected", PatternType.LITERAL),
+                new AccessControlEntry("principal-without-type", "*", AclOperation.READ, DENY));
+        Map<String, OriginTopic> topics = new HashMap<>(exportTopic("unrestricted", 1, Map.of()));
+        topics.put("unprotected", new OriginTopic("north", "unprotected", getOriginId("unprotected"), 1, Map.of()));
+        try {
+            // Topics that are exported later complete all steps of their creation after the unprotected one.
+            for (String name : List.of("unrestricted-first", "unrestricted-second")) {
+                topics.put(name, new OriginTopic("north", name, getOriginId(name), 1, Map.of()));
+                harbor.exports.put("north", new SiteExports(Map.copyOf(topics), Set.of(rejectedDenial), true));
+                waitForCopy("north." + name, 1);
+            }
+
+            expectFailure(
+                    "check-omits-acl-sync-permission",
+                    "north.unprotected",
+                    () -> assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.unprotected"));
+        } finally {
+            harbor.exports.put("north", new SiteExports(topics, Set.of(), true));
+        }
+        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
+                .noneMatch(entry -> entry.binding().pattern().name().contains("unprotected")));
     }
 
     @Test
