@@ -164,6 +164,23 @@ class RaisedStartTest {
     }
 
     @Test
+    void recordsThatWereReadBeforeTheirDeletionHoldNoSite() {
+        seedPartition("north");
+        mesh.getSite("harbor").killWorkers();
+        commitAndWait("harbor", 40);
+        deleteRecordsBefore("harbor", 30);
+        mesh.getSite("harbor").restoreWorkers();
+        mesh.advanceSeconds(30);
+
+        commitAndWait("harbor", 50);
+
+        KnownBug.expectFailure(
+                "read-records-become-gap",
+                "but was: 0",
+                () -> assertThat(fetchIndex("north")).isEqualTo(50));
+    }
+
+    @Test
     void seedOfAGroupThatHasNotMovedHoldsNoSite() {
         deleteRecordsBefore("harbor", 30);
         seedPartition("harbor");
