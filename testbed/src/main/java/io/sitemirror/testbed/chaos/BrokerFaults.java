@@ -80,21 +80,20 @@ final class BrokerFaults implements AutoCloseable {
 
     private void fillDisk(int broker, MemoryDisks disks) throws InterruptedException {
         Path dataDirectory = context.testbed.getBrokerDataDirectory(context.site, broker);
-        Path directory = dataDirectory.resolveSibling("tmpfs");
-        if (!disks.isMounted(directory)) {
+        if (!disks.isMounted(dataDirectory)) {
             restartBroker(broker, () -> {
                 context.testbed.wipeBroker(context.site, broker);
-                disks.mountDisk(directory, dataDirectory);
+                disks.mountDisk(dataDirectory);
             });
             // A coordinator whose disk fails while it is loading serves an empty state, which is fatal to stock
             // producers.
             context.waitRandomTime(3_000, 5_000);
         }
         beginFailover("filling the disk of", broker);
-        disks.removeFreeSpace(directory);
+        disks.removeFreeSpace(dataDirectory);
         int deadlineMs = context.experiment.getTimeMs() + FULL_DISK_EXIT_TIMEOUT_MS;
         context.waitUntil("the broker exits", () -> !isRunning(broker) || context.experiment.getTimeMs() > deadlineMs);
-        restartBroker(broker, () -> disks.restoreFreeSpace(directory));
+        restartBroker(broker, () -> disks.restoreFreeSpace(dataDirectory));
     }
 
     private boolean isRunning(int broker) {

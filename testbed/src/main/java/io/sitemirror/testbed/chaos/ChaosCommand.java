@@ -118,12 +118,11 @@ public final class ChaosCommand implements Callable<Integer> {
         report.put("load", options.getLoad().describeVariant());
         report.put("oldest_kafka_site", getOldestVersionSite());
         if (kinds.contains(FaultKind.FULL_DISK)) {
-            MemoryDisks.findMountFailure(experiment.getTestbed().getOptions().directory())
-                    .ifPresent(failure -> {
-                        kinds.remove(FaultKind.FULL_DISK);
-                        experiment.printStep("Skipping " + FaultKind.FULL_DISK + ", because " + failure);
-                        report.put("full_disk_skipped", failure);
-                    });
+            MemoryDisks.findMountFailure().ifPresent(failure -> {
+                kinds.remove(FaultKind.FULL_DISK);
+                experiment.printStep("Skipping " + FaultKind.FULL_DISK + ", because " + failure);
+                report.put("full_disk_skipped", failure);
+            });
         }
         HistoryChecker checker = experiment.getChecker();
         checker.enableOutageSampling();

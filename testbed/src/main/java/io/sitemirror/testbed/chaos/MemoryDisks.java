@@ -5,6 +5,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,39 +21,40 @@ final class MemoryDisks implements AutoCloseable {
 
     private static final long MAX_HEADROOM_BYTES = 1 << 30;
 
-    private final Set<Path> mountPoints = ConcurrentHashMap.newKeySet();
+    private final Map<Path, Path> mountPointByLink = new ConcurrentHashMap<>();
     private final Thread shutdownHook = new Thread(this::unmountAll, "unmount-disks");
 
     MemoryDisks() {
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
-    /** Returns why this process cannot mount a tmpfs below {@code parentDirectory}, or nothing if it can. */
-    static Optional<String> findMountFailure(Path parentDirectory) throws IOException {
-        Path directory = Files.createTempDirectory(parentDirectory, "mount-probe");
+    /** Returns why this process cannot mount a tmpfs, or nothing if it can. */
+    static Optional<String> findMountFailure() throws IOException {
+        Path directory = createMountPoint();
         Optional<String> failure = runCommand("mount", "-t", "tmpfs", "tmpfs", directory.toString())
                 .or(() -> runCommand("umount", directory.toString()));
         Files.delete(directory);
         return failure;
     }
 
-    boolean isMounted(Path directory) {
-        return mountPoints.contains(directory);
+    boolean isMounted(Path link) {
+        return mountPointByLink.containsKey(link);
     }
 
-    /** Mounts a tmpfs and creates a symbolic link to it, which the testbed can delete while it is mounted. */
-    void mountDisk(Path directory, Path link) {
-        requireSuccess(
-                runCommand("mount", "-t", "tmpfs", "-o", "X-mount.mkdir," + FULL_SIZE, "tmpfs", directory.toString()));
-        mountPoints.add(directory);
+    /** Mounts a tmpfs outside the run's directory and creates {@code link} to it, so that directory can be deleted. */
+    void mountDisk(Path link) {
         try {
+            Path directory = createMountPoint();
+            requireSuccess(runCommand("mount", "-t", "tmpfs", "-o", FULL_SIZE, "tmpfs", directory.toString()));
+            mountPointByLink.put(link, directory);
             Files.createSymbolicLink(link, directory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    void removeFreeSpace(Path directory) {
+    void removeFreeSpace(Path link) {
+        Path directory = getMountPoint(link);
         Optional<String> failure;
         long headroomBytes = INITIAL_HEADROOM_BYTES;
         do {
@@ -63,8 +66,9 @@ final class MemoryDisks implements AutoCloseable {
         requireSuccess(failure);
     }
 
-    void restoreFreeSpace(Path directory) {
-        requireSuccess(runCommand("mount", "-o", "remount," + FULL_SIZE, directory.toString()));
+    void restoreFreeSpace(Path link) {
+        requireSuccess(runCommand(
+                "mount", "-o", "remount," + FULL_SIZE, getMountPoint(link).toString()));
     }
 
     @Override
@@ -73,10 +77,24 @@ final class MemoryDisks implements AutoCloseable {
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
 
+    private static Path createMountPoint() throws IOException {
+        return Files.createTempDirectory("sitemirror-disk-").toAbsolutePath();
+    }
+
+    private Path getMountPoint(Path link) {
+        return Objects.requireNonNull(mountPointByLink.get(link), () -> "No tmpfs is mounted for " + link);
+    }
+
     private void unmountAll() {
-        for (Path directory : Set.copyOf(mountPoints)) {
-            if (mountPoints.remove(directory)) {
+        for (Path link : Set.copyOf(mountPointByLink.keySet())) {
+            Path directory = mountPointByLink.remove(link);
+            if (directory != null) {
                 requireSuccess(runCommand("umount", "--lazy", directory.toString()));
+                try {
+                    Files.delete(directory);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
             }
         }
     }
