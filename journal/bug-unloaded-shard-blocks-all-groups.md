@@ -1,6 +1,6 @@
 # One unwritable offsets partition made every group unready
 
-Partly open. **Found by** a review of the reported age.
+**Found by** a review of the reported age.
 
 **Suspicion, disproved.** The site's age is that of its worst shard, so `/ready` is 503. That is correct for the whole site. `/ready?group=` uses the age of the group's own shard, and another shard's group stayed ready in 90 of 90 simulated checks.
 
@@ -8,8 +8,9 @@ Partly open. **Found by** a review of the reported age.
 
 **Cause.** The shard cannot start, and a query counted a site only if all its shards answered.
 
-**Fix.** A query that lists group IDs of letters, digits, `_` and `-`, and any query of `positions`, needs only their shards.
+**Fix.** A query that lists literal group IDs, and any query of `positions`, needs only their shards. The first fix recognized only letters, digits, `_` and `-`, in two places.
+`GroupMatcher.parseGroupIds` now also reads other characters, escapes and quotations, which `reset-offsets` sends.
 
-**Open.** Any other pattern, also an ID with a dot, may match a group of the missing shard, so it still fails. Escaped patterns could be parsed; that was not attempted.
+**Unavoidable.** Any other pattern, also one with an unescaped dot, may match a group of the missing shard, whose positions nobody translates. A success would be false for that group.
 
-**Test.** `CommitIsolationTest.groupIsReadyWhileTheOffsetsPartitionOfAnotherIsUnwritable`
+**Test.** `CommitIsolationTest.groupIsReadyWhileTheOffsetsPartitionOfAnotherIsUnwritable` and `escapedGroupIdIsReadyWhileAnotherShardCannotStartButAPatternIsNot`; `GroupMatcherTest`. **Cost.** None.

@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,7 +36,6 @@ import org.apache.kafka.common.TopicPartition;
 final class PositionsServer implements Requests.Handler {
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration MATCH_TIMEOUT = Duration.ofSeconds(2);
-    private static final Pattern LITERAL_GROUP_ID = Pattern.compile("[\\w-]+");
     private static final String TOO_LARGE =
             "The report exceeds the message size limit; use a pattern that matches fewer groups.";
 
@@ -234,8 +232,9 @@ final class PositionsServer implements Requests.Handler {
         return shards.size() == shardCount
                 || (request.hasGroup()
                         ? isCovered.test(request.getGroup())
-                        : Stream.of(request.getGroupPattern().split("\\|", -1))
-                                .allMatch(LITERAL_GROUP_ID.asMatchPredicate().and(isCovered)));
+                        : GroupMatcher.parseGroupIds(request.getGroupPattern())
+                                .filter(groupIds -> groupIds.stream().allMatch(isCovered))
+                                .isPresent());
     }
 
     /** Returns an empty response for a worker that does not answer, which leaves its site incomplete. */

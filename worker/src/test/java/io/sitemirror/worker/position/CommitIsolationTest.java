@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -209,6 +211,32 @@ class CommitIsolationTest extends CommitScenario {
                     .as("ready in check %d", checkCount)
                     .isTrue();
         }
+    }
+
+    @Test
+    void escapedGroupIdIsReadyWhileAnotherShardCannotStartButAPatternIsNot() {
+        east.stopSite();
+        east.addShard();
+        east.restoreWorkers();
+        mesh.advanceSeconds(30);
+        SimulatedLog log = east.coordinator.getLog(GroupRecord.TOPIC, GROUP);
+        String otherGroup = IntStream.range(0, 100)
+                .mapToObj(index -> "other.v" + index)
+                .filter(name ->
+                        !east.coordinator.getLog(GroupRecord.TOPIC, name).equals(log))
+                .findFirst()
+                .orElseThrow();
+        log.setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
+        commitAndWait(north, 110);
+        SimulatedMesh.SITE_NAMES.forEach(origin -> north.commitPosition(otherGroup, origin, 50));
+        restartWorkers(east);
+        mesh.advanceSeconds(20);
+
+        List<String> escapedIds = List.of(Pattern.quote(otherGroup), otherGroup.replace(".", "\\."));
+        assertThat(Stream.concat(escapedIds.stream(), Stream.of(".*")))
+                .filteredOn(pattern ->
+                        new SimulatedCommands(mesh, report -> {}).runFailover(east, pattern, Duration.ofSeconds(3)))
+                .isEqualTo(escapedIds);
     }
 
     private static List<String> recordMarkerIds(SimulatedSite site) {

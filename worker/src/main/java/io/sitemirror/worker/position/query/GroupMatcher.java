@@ -2,7 +2,10 @@ package io.sitemirror.worker.position.query;
 
 import io.sitemirror.worker.runtime.DaemonThreads;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -11,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
@@ -23,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * without reading a character, which {@link GroupSelector} does not see, and a match cannot be cancelled.
  */
 public final class GroupMatcher {
-    private static final Pattern GROUP_IDS = Pattern.compile("[\\w|-]+");
+    /** Plain, quoted, escaped or bracketed text, in capturing groups 1 to 4, or the separator of alternatives. */
+    private static final Pattern LITERAL_TOKEN = Pattern.compile(
+            "([^\\\\.\\[\\]{}()*+?^$|]+)|\\\\Q(.*?)\\\\E|\\\\(\\p{Punct})|\\[([.*+?$|(){}])]|\\|", Pattern.DOTALL);
 
     private final Duration timeout;
     private @Nullable Future<?> lastMatch;
@@ -32,10 +38,32 @@ public final class GroupMatcher {
         this.timeout = timeout;
     }
 
+    /** Returns all IDs that {@code expression} matches, if it is an alternation of literal text. */
+    public static Optional<Set<String>> parseGroupIds(String expression) {
+        Set<String> groupIds = new HashSet<>();
+        StringBuilder groupId = new StringBuilder();
+        Matcher token = LITERAL_TOKEN.matcher(expression);
+        for (int index = 0; index < expression.length(); index = token.end()) {
+            if (!token.region(index, expression.length()).lookingAt()) {
+                return Optional.empty();
+            }
+            if (token.group().equals("|")) {
+                groupIds.add(groupId.toString());
+                groupId.setLength(0);
+            }
+            for (int captureIndex = 1; captureIndex <= token.groupCount(); captureIndex++) {
+                groupId.append(Objects.requireNonNullElse(token.group(captureIndex), ""));
+            }
+        }
+        groupIds.add(groupId.toString());
+        return Optional.of(groupIds);
+    }
+
     /** Returns which of {@code names} match, or throws {@link PatternSyntaxException}. */
     public Predicate<String> selectGroups(String expression, Supplier<List<String>> names) {
-        if (GROUP_IDS.matcher(expression).matches()) {
-            return Set.copyOf(List.of(expression.split("\\|", -1)))::contains;
+        Optional<Set<String>> groupIds = parseGroupIds(expression);
+        if (groupIds.isPresent()) {
+            return groupIds.get()::contains;
         }
         if (lastMatch != null && !lastMatch.isDone()) {
             throw new PatternSyntaxException(

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sitemirror.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupMatcherTest {
     private static final List<String> NAMES = List.of("billing", "billing.v2", "tracking");
@@ -22,6 +25,22 @@ class GroupMatcherTest {
         assertThatThrownBy(() -> matcher.selectGroups("(.*a){20}b", () -> List.of("a".repeat(60))))
                 .isInstanceOf(PatternSyntaxException.class)
                 .hasMessageContaining("backtracks");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a.b", "a|b", "a\\Eb\\", "a\nb", "", "[a]", "zahlung:ü 1"})
+    void parsesQuotedGroupIds(String groupId) {
+        String expression = Pattern.quote(groupId) + "|x\\.y|x[.]z|app:ü";
+
+        assertThat(GroupMatcher.parseGroupIds(expression).orElseThrow())
+                .containsExactlyInAnyOrder(groupId, "x.y", "x.z", "app:ü")
+                .allMatch(Pattern.compile(expression).asMatchPredicate());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a.b", "a\\.*", "\\Qa\\E+", "a\\d", "a[bc]", "a[^]", "(?i)a", "a{2}", "a\\", "a|b?"})
+    void otherPatternsAreNoGroupIds(String expression) {
+        assertThat(GroupMatcher.parseGroupIds(expression)).isEmpty();
     }
 
     /** The selector is the only means of ending a match. This one has 2^24 paths, which exceeds its limit of steps. */
