@@ -197,6 +197,7 @@ final class GroupInspector {
                 .addAllClampedTopics(clampedTopics)
                 .addAllUnmatchedTopics(unmatchedTopics)
                 .addAllTopicsOutsideTopology(SubscriptionInspector.listTopicsOutsideTopology(scope, group))
+                .addAllOriginsOutsideTopology(SubscriptionInspector.listOriginsOutsideTopology(scope, group))
                 .addAllRaisedUnreadTopics(raisedUnreadTopics)
                 .addAllMissingTopics(firstMissingPartitions.keySet())
                 .putAllFirstMissingPartitions(firstMissingPartitions)

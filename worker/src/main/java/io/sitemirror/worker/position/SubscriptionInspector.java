@@ -10,6 +10,7 @@ import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.proto.GroupSummary;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,21 +57,30 @@ final class SubscriptionInspector {
         return !movedAway && (lastSubscription.isEmpty() ? currentTopics : lastSubscription).contains(topic);
     }
 
-    /** Returns the committed origins of an input that the local topology lacks. Brokers refuse to extend a topology. */
-    static List<String> listTopicsOutsideTopology(MirrorScope scope, GroupState group) {
-        Subscription topology = group.subscriptions.get(Subscription.TOPOLOGY_KEY);
-        if (topology == null) {
-            return List.of();
-        }
-        return group.positions.values().stream()
-                .filter(position -> isCommit(position.findVersion(position.getSource()))
-                        && scope.includesPartition(position.partition))
-                .map(position -> position.partition.topic())
+    /** Returns the origins of an input that the local topology lacks. Brokers refuse to extend a topology. */
+    static List<String> listOriginsOutsideTopology(MirrorScope scope, GroupState group) {
+        Collection<String> inputTopics = getTopologyTopics(group);
+        return inputTopics.stream()
+                .flatMap(topic -> scope.findNamesakes(topic).stream())
+                .filter(topic -> !inputTopics.contains(topic))
                 .distinct()
-                .filter(topic -> !topology.topics().contains(topic)
-                        && !Collections.disjoint(scope.findNamesakes(topic), topology.topics()))
                 .sorted()
                 .toList();
+    }
+
+    /** Returns those of {@link #listOriginsOutsideTopology} in which the group has committed. */
+    static List<String> listTopicsOutsideTopology(MirrorScope scope, GroupState group) {
+        return listOriginsOutsideTopology(scope, group).stream()
+                .filter(topic -> group.positions.values().stream()
+                        .anyMatch(position -> position.partition.topic().equals(topic)
+                                && isCommit(position.findVersion(position.getSource()))
+                                && scope.includesPartition(position.partition)))
+                .toList();
+    }
+
+    private static Collection<String> getTopologyTopics(GroupState group) {
+        Subscription topology = group.subscriptions.get(Subscription.TOPOLOGY_KEY);
+        return topology == null ? List.of() : topology.topics();
     }
 
     private static boolean isCommit(@Nullable CheckpointVersion version) {
@@ -78,6 +88,12 @@ final class SubscriptionInspector {
     }
 
     void describeMove(String target, GroupSummary.Builder summary) {
+        for (String topic : getTopologyTopics(group)) {
+            OriginPartition origin = scope.findExportedOrigin(new TopicPartition(topic, 0), target);
+            if (origin != null && !movedAway) {
+                summary.addTopologyTopics(origin.toLocalPartition(target).topic());
+            }
+        }
         List<Pattern> patterns = compilePatterns(expressions);
         for (String topic : currentTopics) {
             OriginPartition origin = scope.findExportedOrigin(new TopicPartition(topic, 0), target);

@@ -286,12 +286,7 @@ class FailoverEvidenceTest extends PositionScenario {
         east.commitPosition(READER, "harbor", 400);
         mesh.advanceSeconds(10);
 
-        State state = runFailover(north, null).state();
-
-        KnownBug.expectFailure(
-                "streams-input-without-commit",
-                "but was: SEEDED",
-                () -> assertThat(state).isEqualTo(State.WOULD_SKIP));
+        assertThat(runFailover(north, null).state()).isEqualTo(State.WOULD_SKIP);
     }
 
     @ParameterizedTest

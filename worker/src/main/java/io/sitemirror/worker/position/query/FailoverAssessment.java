@@ -62,6 +62,11 @@ public record FailoverAssessment(
                 .toList();
         GroupSummary local = removeDeletedTopics(reported, summaries)
                 .addAllUnfinishedDeletedTopics(unfinishedTopics)
+                .addAllTopicsOutsideTopology(mergeTopics(remotes, GroupSummary::getTopologyTopicsList).stream()
+                        .filter(topic -> reported.getOriginsOutsideTopologyList()
+                                        .contains(topic)
+                                && !reported.getTopicsOutsideTopologyList().contains(topic))
+                        .toList())
                 .clearRaisedUnreadTopics()
                 .addAllRaisedUnreadTopics(removeUnmatchedTopics(reported, summaries))
                 .setRewoundRecordCount(reported.getRewoundRecordCount() - countEmptyRewoundOffsets(reported, remotes))
