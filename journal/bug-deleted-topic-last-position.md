@@ -13,5 +13,4 @@ The first version asked the target's catalog instead of a flag. It lost the rewi
 
 **Cost.** A deleted topic's checkpoints stay in each snapshot for 7 days.
 
-**Open.** An independent test of this fix found that a group whose only topic was deleted gets no further seeds, because it has only retired checkpoints. No fix was attempted. The flag cannot decide it alone:
-a group that was deleted before its topic has it too. `groupWhoseOnlyTopicWasDeletedIsSeededInANewOrigin` is expected to fail.
+An independent test of this fix found that [such a group got no further seeds](bug-deleted-topic-group-not-seeded.md).

@@ -12,4 +12,7 @@
 
 **Cost.** The memory of up to 250,000 positions per shard, within the existing limit of 500,000.
 
-**What remains.** Memory is finite, so some limit must refuse positions; `position_limit_exceeded` reports it. `OpenPositionBugsTest.groupWithThirtyThousandIdlePartitionsIsSeeded` is expected to fail.
+A second limit, of 20,000 new seeds per group, refused a group that reads all partitions of one site at the design load. The shard's limit already bounds the memory, so it was removed.
+`SeedEvidenceTest.groupWithThirtyThousandIdlePartitionsIsSeededAndDelaysNoOther` failed before.
+
+**What remains.** Memory is finite, so some limit must refuse positions; `position_limit_exceeded` reports it. `OpenPositionBugsTest.groupWithMoreIdlePartitionsThanAShardHoldsIsSeeded` is expected to fail.

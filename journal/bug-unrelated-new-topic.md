@@ -21,5 +21,15 @@ They are inferred, so `failover` does not count their topics as read.
 the shard's owner had learned of the group. These seeds stop at 1,000 per shard, and the total rose from 2,000 to 3,000, so they displace none. The test is
 `seedsATopicThatTheGroupMayNotHaveDiscoveredBeforeItsSiteWentDark`. [Topics that appear during a takeover](bug-topic-appears-without-owner.md) count too.
 
-**What remains.** Seeds beyond those limits, a topic from before both a takeover and the outage, and `assign()` groups. No record tells which topics such a group will read, and without a move it starts at the end of a new topic too.
-`OpenPositionBugsTest.newTopicIsSeededForAnAssignGroupWhoseSiteIsDark` shows that.
+## Further cases
+
+Each has a test in `SeedEvidenceTest` that failed before.
+
+| Case | Fix | Cost |
+|---|---|---|
+| The topic precedes both a takeover and the outage | [Its time is stored](bug-takeover-before-first-commit.md) | |
+| An `assign()` group, which may discover topics as Flink does | It gets presumed seeds too, and `failover` does not count their topics | They come after those of subscribed groups and stop at 1,000 per shard. The total rose to 4,000. |
+| A subscribed topic without any commit grows in the outage | Any seed extends to its topic's new partitions; only an inferred one did | |
+| The subscription was compacted before a worker read it | An empty classic group's record, or a KIP-848 group's epoch, shows that it had members. They read whole topics. A tombstone's key still has a broker-side pattern; without one, all origins of a committed topic are seeded. | Such a group with a plain subscription gets offsets in topics that it does not read, at other sites only |
+
+What remains are [the limits](bug-seed-limit.md), and a topic with an unrelated name and no commit in a compacted subscription. No record names that topic.

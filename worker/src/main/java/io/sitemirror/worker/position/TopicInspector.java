@@ -19,6 +19,7 @@ final class TopicInspector {
     private final Set<String> readTopics;
     private final Set<String> expressions;
     private final Map<String, Long> firstSeedSeconds = new TreeMap<>();
+    private final Set<String> presumedTopics = new HashSet<>();
     private boolean subscribes;
 
     TopicInspector(TopicCatalog catalog, GroupState group) {
@@ -26,7 +27,9 @@ final class TopicInspector {
         readTopics = new HashSet<>(group.getTopicsToSeed());
         expressions = new HashSet<>(group.getPatterns());
         subscribes = !readTopics.isEmpty();
+        Set<String> otherTopics = new HashSet<>();
         for (PositionState position : group.positions.values()) {
+            (position.isSeedPresumed() ? presumedTopics : otherTopics).add(position.partition.topic());
             for (CheckpointVersion version : position.getVersions()) {
                 List<String> patterns = version.details().patterns();
                 if (patterns != null) {
@@ -41,14 +44,34 @@ final class TopicInspector {
                 }
             }
         }
+        presumedTopics.removeAll(otherTopics);
+        if (!group.hasCommit()) {
+            group.positions.values().stream()
+                    .filter(this::hasOffsetOfDeletedTopic)
+                    .forEach(position -> readTopics.add(position.partition.topic()));
+        }
+    }
+
+    /** Returns whether {@code position} has an offset in a copy whose origin has been deleted since the last commit. */
+    boolean hasOffsetOfDeletedTopic(PositionState position) {
+        RemoteTopic copy = catalog.remoteTopics().get(position.partition.topic());
+        return copy != null
+                && position.getCommittedOffset() != PositionState.NO_OFFSET
+                && position.getCheckpoints().stream()
+                        .filter(checkpoint -> !checkpoint.version().passive())
+                        .anyMatch(checkpoint -> checkpoint.version().details().topicDeleted()
+                                || !checkpoint
+                                        .position()
+                                        .topicId()
+                                        .equals(copy.origin().topicId()));
     }
 
     /**
      * Returns whether the group has only inferred seeds in {@code topic}, and has therefore processed none of its records.
-     * That is unknown for an {@code assign()} consumer, which has no subscription.
+     * For an {@code assign()} consumer, which has no subscription, that is assumed only of presumed seeds.
      */
     boolean isUnread(String topic) {
-        return subscribes && !readTopics.contains(topic);
+        return (subscribes || presumedTopics.contains(topic)) && !readTopics.contains(topic);
     }
 
     boolean hasBrokerSidePattern() {

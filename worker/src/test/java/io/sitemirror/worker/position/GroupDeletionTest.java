@@ -2,10 +2,10 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -301,10 +301,38 @@ class GroupDeletionTest extends CommitScenario {
                 true, catalog.exportedTopics(), east.catalog.get().remoteTopics(), Map.of()));
         mesh.advanceSeconds(10);
 
-        KnownBug.expectFailure(
-                "deleted-topic-last-position",
-                "but was: -1L",
-                () -> assertThat(east.fetchPosition(GROUP, "east")).isZero());
+        assertThat(east.fetchPosition(GROUP, "east")).isZero();
+    }
+
+    @Test
+    void groupWhoseOnlyTopicWasDeletedCanMoveToItsCopy() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(north, 200);
+        north.leaveGroup(GROUP);
+        deleteTopicAtNorth();
+
+        assertThat(new SimulatedCommands(mesh, report -> {}).runFailover(east, GROUP, Duration.ofSeconds(15)))
+                .isTrue();
+    }
+
+    @Test
+    void remainingTranslationsGetSeedsThatUndoNoDeletion() {
+        deleteGroup(north);
+        mesh.sites.forEach(site -> site.setPartitionCount(2));
+        mesh.advanceSeconds(5);
+        assertThat(mesh.sites)
+                .map(site -> SeedingTest.fetchPosition(site, GROUP, 1))
+                .containsExactly(-1L, 0L, 0L);
+
+        restartWorkers(harbor);
+        removeOffsets(east, ORIGIN);
+        removeOffsets(harbor, ORIGIN);
+        mesh.advanceSeconds(10);
+
+        assertPositions(-1, -1, -1);
+        assertThat(mesh.sites)
+                .map(site -> SeedingTest.fetchPosition(site, GROUP, 1))
+                .containsOnly(-1L);
     }
 
     private void deleteTopicAtNorth() {

@@ -4,14 +4,8 @@ import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.topic.OriginTopic;
-import io.sitemirror.worker.topic.RemoteTopic;
-import io.sitemirror.worker.topic.TopicCatalog;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 /** Histories in which a group skips or repeats records. Each test asserts the correct result, and is expected to fail. */
@@ -148,31 +142,15 @@ class OpenPositionBugsTest extends CommitScenario {
     }
 
     @Test
-    void newTopicIsSeededForAnAssignGroupWhoseSiteIsDark() {
-        commitAndWait(east, 200);
-        east.stopSite();
-        mesh.advanceSeconds(1);
-
-        TopicCatalog catalog = north.catalog.get();
-        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
-        OriginTopic origin = new OriginTopic("harbor", "audit", new Uuid(3, 3), 1, Map.of());
-        copies.put("harbor.audit", new RemoteTopic(origin, "harbor.audit", origin.topicId(), 1, 1 << 20, true));
-        north.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
-        mesh.advanceSeconds(15);
-
-        expectOffset("unrelated-new-topic", north, GROUP, new TopicPartition("harbor.audit", 0));
-    }
-
-    @Test
-    void groupWithThirtyThousandIdlePartitionsIsSeeded() {
-        mesh.sites.forEach(site -> site.setPartitionCount(30_000));
+    void groupWithMoreIdlePartitionsThanAShardHoldsIsSeeded() {
+        mesh.sites.forEach(site -> site.setPartitionCount(260_000));
         mesh.advanceSeconds(1);
 
         north.joinGroup("other", List.of(ORIGIN));
         north.commitPosition("other", ORIGIN, 5);
         mesh.advanceSeconds(10);
 
-        expectOffset("seed-limit", east, "other", new TopicPartition("north.orders", 29_999));
+        expectOffset("seed-limit", east, "other", new TopicPartition("north.orders", 259_999));
     }
 
     @Test
@@ -187,21 +165,6 @@ class OpenPositionBugsTest extends CommitScenario {
         mesh.advanceSeconds(15);
 
         expectPosition("deletion-undone", harbor, -1, 200);
-    }
-
-    @Test
-    void newTopicIsSeededForAPatternThatWasCompactedBeforeAnyWorkerReadIt() {
-        north.killWorkers();
-        SimulatedGroupMembers.Member member = new SimulatedGroupMembers.Member("other", "member", ".*orders");
-        north.coordinator.members.subscribe(member, List.of("orders"));
-        north.commitPosition("other", ORIGIN, 5);
-        north.coordinator.members.removeMember(member);
-        north.coordinator.compactLog("other");
-
-        north.restoreWorkers();
-        mesh.advanceSeconds(15);
-
-        expectOffset("unrelated-new-topic", east, "other", east.getPartition("east"));
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
@@ -190,11 +189,8 @@ class SeedingTest extends PositionScenario {
 
         assertThat(north.coordinator.fetchOffset("other", north.getPartition(ORIGIN)))
                 .isNotNull();
-        KnownBug.expectFailure(
-                "takeover-before-first-commit",
-                "not to be null",
-                () -> assertThat(north.coordinator.fetchOffset("other", new TopicPartition("harbor.orders-eu", 0)))
-                        .isNotNull());
+        assertThat(north.coordinator.fetchOffset("other", new TopicPartition("harbor.orders-eu", 0)))
+                .isNotNull();
     }
 
     @Test
@@ -389,7 +385,7 @@ class SeedingTest extends PositionScenario {
 
     @Test
     void groupThatNeedsTooManySeedsIsReportedAndAffectsNoOther() {
-        mesh.sites.forEach(site -> site.setPartitionCount(30_000));
+        mesh.sites.forEach(site -> site.setPartitionCount(260_000));
         mesh.advanceSeconds(1);
         north.joinGroup("billing-1", List.of(ORIGIN));
         north.commitPosition("billing-1", ORIGIN, 5);
@@ -433,7 +429,7 @@ class SeedingTest extends PositionScenario {
         mesh.advanceSeconds(10);
     }
 
-    private static void addCopies(SimulatedSite site, String... names) {
+    static void addCopies(SimulatedSite site, String... names) {
         TopicCatalog catalog = site.catalog.get();
         Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
         for (String name : names) {
@@ -457,7 +453,7 @@ class SeedingTest extends PositionScenario {
         mesh.advanceSeconds(10);
     }
 
-    private static long fetchPosition(SimulatedSite site, String group, int partition) {
+    static long fetchPosition(SimulatedSite site, String group, int partition) {
         GroupRecord.OffsetCommit commit = site.coordinator.fetchOffset(
                 group, new TopicPartition(site.getPartition(ORIGIN).topic(), partition));
         return commit == null ? -1 : commit.offset() - site.getShift(ORIGIN);

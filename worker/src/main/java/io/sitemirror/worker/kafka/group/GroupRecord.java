@@ -17,7 +17,25 @@ public sealed interface GroupRecord {
     /** An offset expired, or was deleted by itself, with its group or with its topic. The log does not say which. */
     record OffsetRemoval(String group, TopicPartition partition) implements GroupRecord {}
 
+    /** A KIP-848 group has a new epoch. Unlike the records of its members, the last one remains after they have left. */
+    record EpochChange(String group) implements GroupRecord {}
+
     /** Replaces the part of the group's subscription that {@code key} names; a null {@code subscription} removes it. */
     record SubscriptionChange(
-            String group, String key, @Nullable Subscription subscription) implements GroupRecord {}
+            String group, String key, @Nullable Subscription subscription) implements GroupRecord {
+        static final String CLASSIC_KEY = "classic";
+        static final String PATTERN_KEY_PREFIX = "pattern:";
+
+        /** Returns whether the record shows that consumers had subscribed, and have left. */
+        public boolean isDeparture() {
+            return subscription == null
+                    ? key.startsWith(PATTERN_KEY_PREFIX)
+                    : key.equals(CLASSIC_KEY) && !subscription.hasMembers();
+        }
+
+        /** Returns the broker-side pattern in the key, which a tombstone has too, or an empty string. */
+        public String getKeyPattern() {
+            return key.startsWith(PATTERN_KEY_PREFIX) ? key.substring(PATTERN_KEY_PREFIX.length()) : "";
+        }
+    }
 }

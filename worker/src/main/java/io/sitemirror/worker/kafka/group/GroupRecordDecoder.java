@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.group;
 
+import io.sitemirror.worker.kafka.group.GroupRecord.SubscriptionChange;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ public final class GroupRecordDecoder {
     private static final short LEGACY_OFFSET_COMMIT = 0;
     private static final short OFFSET_COMMIT = 1;
     private static final short CLASSIC_GROUP = 2;
+    private static final short CONSUMER_GROUP = 3;
     private static final short CONSUMER_MEMBER = 5;
     private static final short SHARE_GROUP = 11;
     private static final short RESOLVED_PATTERN = 16;
@@ -41,11 +43,20 @@ public final class GroupRecordDecoder {
             return switch (key.readShort()) {
                 case LEGACY_OFFSET_COMMIT, OFFSET_COMMIT -> decodeOffset(key, value);
                 case CLASSIC_GROUP ->
-                    decodeChange(key.readText(), "classic", value, GroupRecordDecoder::decodeClassicGroup);
+                    decodeChange(
+                            key.readText(),
+                            SubscriptionChange.CLASSIC_KEY,
+                            value,
+                            GroupRecordDecoder::decodeClassicGroup);
+                case CONSUMER_GROUP -> value == null ? null : new GroupRecord.EpochChange(key.readText());
                 case CONSUMER_MEMBER ->
                     decodeChange(key.readText(), "member:" + key.readText(), value, GroupRecordDecoder::decodeMember);
                 case RESOLVED_PATTERN ->
-                    decodeChange(key.readText(), "pattern:" + key.readText(), value, GroupRecordDecoder::decodePattern);
+                    decodeChange(
+                            key.readText(),
+                            SubscriptionChange.PATTERN_KEY_PREFIX + key.readText(),
+                            value,
+                            GroupRecordDecoder::decodePattern);
                 case STREAMS_MEMBER ->
                     decodeChange(
                             key.readText(),
@@ -81,8 +92,7 @@ public final class GroupRecordDecoder {
 
     private static GroupRecord decodeChange(
             String group, String key, @Nullable ByteBuffer value, Function<FieldReader, Subscription> decoder) {
-        return new GroupRecord.SubscriptionChange(
-                group, key, value == null ? null : decoder.apply(new FieldReader(value)));
+        return new SubscriptionChange(group, key, value == null ? null : decoder.apply(new FieldReader(value)));
     }
 
     private static Subscription decodeClassicGroup(FieldReader value) {

@@ -96,6 +96,11 @@ public final class OffsetsTail {
                 }
             } else if (content instanceof GroupRecord.SubscriptionChange change) {
                 changeSubscription(change, batch.leaderEpoch(), record.timestamp());
+            } else if (content instanceof GroupRecord.EpochChange && replaying) {
+                GroupState group = state.findOrCreateGroup(content.group());
+                if (group != null) {
+                    group.recordCompactedSubscription("");
+                }
             }
         }
     }
@@ -136,6 +141,12 @@ public final class OffsetsTail {
         state.applySubscription(group, change.key(), change.subscription());
         if (group.getSubscribedTopics().isEmpty()) {
             commitApplier.applyDeparture(group, previousTopics, presumedDead);
+        } else if (previousTopics.isEmpty() && !group.hasCommit()) {
+            group.setStartTimeMs(Math.min(timestampMs, clock.getCurrentTimeMillis()));
+            group.positions.values().forEach(state::requestStore);
+        }
+        if (replaying && change.isDeparture()) {
+            group.recordCompactedSubscription(change.getKeyPattern());
         }
     }
 
@@ -222,6 +233,7 @@ public final class OffsetsTail {
             state.setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
         } else {
             state.applyRemoval(position);
+            state.groupsToSeed.add(position.group);
         }
     }
 }

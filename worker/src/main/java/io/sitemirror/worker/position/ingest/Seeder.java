@@ -44,7 +44,6 @@ final class Seeder {
 
     private static final int MIN_PREFIX_LENGTH = 3;
     private static final Pattern TRAILING_DIGITS = Pattern.compile("[0-9]+$");
-    private static final int MAX_NEW_SEEDS_PER_GROUP = 20_000;
 
     /** A seed of a subscribed partition costs no more than its commit would. This leaves half of the positions to commits. */
     private static final int MAX_SEEDS_PER_SHARD = 250_000;
@@ -83,32 +82,47 @@ final class Seeder {
             return;
         }
         Map<String, List<String>> topicsByPattern = new HashMap<>();
-        for (GroupState group : ShardState.drainQueue(state.groupsToSeed)) {
-            boolean hasCommit = group.hasCommit();
-            if (!hasCommit) {
-                retireSeeds(group);
-            }
-            // A group that never commits chooses its start at every restart, and does so at another site too.
-            Map<TopicPartition, Reason> seeds = Map.of();
-            if (group.included && hasCommit) {
-                Map<String, Integer> counts =
-                        group.seeded || group.getTopicsToSeed().isEmpty()
-                                ? previousPartitionCounts
-                                : addEarlierTopics(group, previousPartitionCounts);
-                group.seeded = true;
-                seeds = findSeeds(group, findTopics(group, counts, topicsByPattern), counts);
-            }
-            group.setExceededSeedLimit(addSeeds(group, seeds));
-            if (group.included && hasCommit) {
-                state.presumedSeeds.findTopics(group).forEach(topic -> addPresumedSeeds(group, topic));
-            }
-            onSeeded.accept(group);
+        List<GroupState> groups = ShardState.drainQueue(state.groupsToSeed);
+        groups.forEach(group -> seedGroup(group, previousPartitionCounts, topicsByPattern));
+        groups.forEach(group -> addPresumedSeeds(group, /* subscribed= */ true));
+        groups.forEach(group -> addPresumedSeeds(group, /* subscribed= */ false));
+        groups.forEach(onSeeded);
+    }
+
+    private void seedGroup(
+            GroupState group, Map<String, Integer> previousPartitionCounts, Map<String, List<String>> topicsByPattern) {
+        boolean hasCommit = group.hasCommit();
+        if (!hasCommit) {
+            retireSeeds(group);
         }
+        // A group that never commits chooses its start at every restart, and does so at another site too.
+        Map<TopicPartition, Reason> seeds = Map.of();
+        if (group.included && hasCommit) {
+            Map<String, Integer> counts =
+                    group.seeded || group.getTopicsToSeed().isEmpty()
+                            ? previousPartitionCounts
+                            : addEarlierTopics(group, previousPartitionCounts);
+            seeds = findSeeds(group, findTopics(group, counts, topicsByPattern), counts);
+        } else if (group.included && !previousPartitionCounts.isEmpty() && group.hasLocalOffset()) {
+            // Its topic or its source's offsets were deleted, and it can still continue on the translations.
+            for (String name :
+                    findTopics(group, previousPartitionCounts, topicsByPattern).keySet()) {
+                Integer firstIndex = previousPartitionCounts.get(name);
+                if (firstIndex != null) {
+                    addPresumedSeeds(group, new PresumedSeeds.Topic(name, PresumedSeeds.MAX_SEED_COUNT), firstIndex);
+                }
+            }
+        }
+        if (group.seeded != hasCommit) {
+            group.seeded = hasCommit;
+            group.positions.values().forEach(state::requestStore);
+        }
+        group.setExceededSeedLimit(addSeeds(group, seeds));
     }
 
     /** Adds the topics that appeared between the group's start and its first commit, and that it has not discovered. */
     private Map<String, Integer> addEarlierTopics(GroupState group, Map<String, Integer> previousPartitionCounts) {
-        List<String> names = state.knownTopics.findTopicsCreatedBetween(group.loadTimeMs, Long.MAX_VALUE);
+        List<String> names = state.knownTopics.findTopicsCreatedBetween(group.getStartTimeMs(), Long.MAX_VALUE);
         if (names.isEmpty()) {
             return previousPartitionCounts;
         }
@@ -119,9 +133,6 @@ final class Seeder {
 
     /** Adds the {@code seeds} that the limits permit. Returns the description of an exceeded limit, or null. */
     private @Nullable String addSeeds(GroupState group, Map<TopicPartition, Reason> seeds) {
-        if (seeds.size() > MAX_NEW_SEEDS_PER_GROUP) {
-            return describeLimit(seeds.size(), "one group is limited to " + MAX_NEW_SEEDS_PER_GROUP + " new seeds");
-        }
         String shardLimit = "one partition of __consumer_offsets is limited to ";
         if (seeds.size() > Math.max(GUARANTEED_SEED_COUNT, MAX_SEEDS_PER_SHARD - state.getSeedCount())) {
             return describeLimit(seeds.size(), shardLimit + MAX_SEEDS_PER_SHARD + " seeds");
@@ -145,8 +156,14 @@ final class Seeder {
                 + ".";
     }
 
-    private void addPresumedSeeds(GroupState group, PresumedSeeds.Topic topic) {
-        for (int index = 0; state.presumedSeeds.getSeedCount() < topic.maxSeedCount(); index++) {
+    private void addPresumedSeeds(GroupState group, boolean subscribed) {
+        if (group.included) {
+            state.presumedSeeds.findTopics(group, subscribed).forEach(topic -> addPresumedSeeds(group, topic, 0));
+        }
+    }
+
+    private void addPresumedSeeds(GroupState group, PresumedSeeds.Topic topic, int firstIndex) {
+        for (int index = firstIndex; state.presumedSeeds.getSeedCount() < topic.maxSeedCount(); index++) {
             TopicPartition partition = new TopicPartition(topic.name(), index);
             if (!state.getScope().includesPartition(partition)) {
                 return;
@@ -161,14 +178,17 @@ final class Seeder {
     /** The seeds of a deleted group would be committed again wherever it is deleted next. */
     private void retireSeeds(GroupState group) {
         if (group.positions.values().stream().anyMatch(position -> position.hasCheckpoints() && isRetired(position))) {
-            group.positions.values().forEach(state::retireLocalCheckpoint);
+            boolean hasLocalOffset = group.hasLocalOffset();
+            group.positions.values().stream()
+                    .filter(position -> !(hasLocalOffset && position.isSeedPresumed()))
+                    .forEach(state::retireLocalCheckpoint);
         }
     }
 
     /** A reset has no subscription, so that of a commit which it superseded still applies. */
     private static @Nullable List<String> findPatterns(PositionState position, MergeResult merge) {
         return Stream.concat(merge.winners().stream(), position.getVersions().stream())
-                .filter(version -> version.kind() == CheckpointVersion.Kind.COMMIT)
+                .filter(version -> version.kind() == merge.getKind())
                 .map(version -> version.details().patterns())
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -187,10 +207,12 @@ final class Seeder {
         Set<String> ownTopics = new HashSet<>();
         Set<String> patterns = new HashSet<>(group.getPatterns());
         boolean subscribes = !group.getTopicsToSeed().isEmpty();
+        boolean hasCommit = group.hasCommit();
         for (PositionState position : group.positions.values()) {
             MergeResult merge = position.mergeVersions();
             String topic = position.partition.topic();
-            if (merge.getKind() == CheckpointVersion.Kind.COMMIT) {
+            boolean hasOffset = position.getCommittedOffset() != PositionState.NO_OFFSET;
+            if (hasCommit ? merge.getKind() == CheckpointVersion.Kind.COMMIT : hasOffset) {
                 List<String> commitPatterns = findPatterns(position, merge);
                 commitCounts.merge(topic, 1, Integer::sum);
                 if (commitPatterns != null) {
@@ -207,10 +229,9 @@ final class Seeder {
                 // The offset was deleted with a topic that has now been recreated.
                 topics.put(topic, Reason.INFERRED);
             } else if (merge.getKind() == CheckpointVersion.Kind.SEED
-                    && merge.winners().get(0).passive()
                     && !position.isSeedPresumed()
                     && previousPartitionCounts.getOrDefault(topic, 0) > 0) {
-                // The reason for which the topic was inferred when it was new applies to its new partitions too.
+                // The reason for which the topic was seeded applies to its new partitions too.
                 topics.put(topic, Reason.INFERRED);
             }
         }
@@ -260,7 +281,27 @@ final class Seeder {
                     .forEach(name -> topics.put(
                             name, subscribed ? Reason.SUBSCRIBED : topics.getOrDefault(name, Reason.INFERRED)));
         }
+        if (!subscribes && !ownTopics.isEmpty()) {
+            addCompactedSubscription(group, ownTopics, topics, topicsByPattern);
+        }
         return topics;
+    }
+
+    /** Members read all partitions of {@code ownTopics}. Without their pattern, they may have read any origin of those. */
+    private void addCompactedSubscription(
+            GroupState group,
+            Set<String> ownTopics,
+            Map<String, Reason> topics,
+            Map<String, List<String>> topicsByPattern) {
+        Set<String> patterns = group.getCompactedPatterns();
+        if (patterns == null) {
+            return;
+        }
+        ownTopics.forEach(name -> topics.put(name, Reason.ASSIGNED));
+        Stream<List<String>> matches = patterns.isEmpty()
+                ? ownTopics.stream().map(state.getScope()::findNamesakes)
+                : patterns.stream().map(pattern -> topicsByPattern.computeIfAbsent(pattern, this::findMatchingTopics));
+        matches.flatMap(List::stream).forEach(name -> topics.putIfAbsent(name, Reason.NAMESAKE));
     }
 
     /**
@@ -386,8 +427,9 @@ final class Seeder {
                     position,
                     former.withVersion(version.withDetails(former.version().details())));
         } else if (!reason.isInferred()
-                && (position.isSubscribed() || (reason == Reason.ASSIGNED && hasRecentCommit(group, partition.topic())))
-                && state.getScope().startsAtLatest(group.name)) {
+                && state.getScope().startsAtLatest(group.name)
+                && (position.isSubscribed()
+                        || (reason == Reason.ASSIGNED && hasRecentCommit(group, partition.topic())))) {
             state.addLogEndSeed(position, version);
         } else {
             state.setLocalCheckpoint(

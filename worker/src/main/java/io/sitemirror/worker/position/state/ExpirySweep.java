@@ -50,15 +50,18 @@ public final class ExpirySweep {
                 state.groupsToSeed.add(group);
             }
             boolean hasCommit = group.hasCommit();
-            List.copyOf(group.positions.values()).forEach(position -> visitPosition(position, hasCommit, nowMs));
+            boolean hasLocalOffset = group.hasLocalOffset();
+            for (PositionState position : List.copyOf(group.positions.values())) {
+                visitPosition(position, hasCommit || (hasLocalOffset && position.isSeedPresumed()), nowMs);
+            }
             if (group.positions.isEmpty() && group.subscriptions.isEmpty()) {
                 state.groups.remove(group.name);
             }
         }
     }
 
-    private void visitPosition(PositionState position, boolean groupHasCommit, long nowMs) {
-        if (!groupHasCommit) {
+    private void visitPosition(PositionState position, boolean keepsSeed, long nowMs) {
+        if (!keepsSeed) {
             // A seed has no committed offset whose expiry would retire it.
             state.retireLocalCheckpoint(position);
         }

@@ -43,14 +43,17 @@ public final class GroupState {
     /** When a new version of a checkpoint last arrived, or the group was loaded. */
     public long versionImportNanos;
 
-    /** When this owner learned of the group. */
-    public final long loadTimeMs;
+    /** When the shard learned of the group or, if its first commit was local, when those members joined. */
+    private long startTimeMs;
 
-    /** Whether this owner has determined the group's seeds, which requires a commit. */
+    /** Whether the shard has determined the group's seeds, which requires a commit. */
     public boolean seeded;
 
     /** The topics of the last subscription that had members. It is not stored once the group is empty. */
     private Set<String> lastSubscribedTopics = Set.of();
+
+    /** The broker-side patterns of members of which the replay showed only the departure; null if there were none. */
+    private @Nullable Set<String> compactedPatterns;
 
     public boolean included;
 
@@ -75,7 +78,7 @@ public final class GroupState {
 
     public GroupState(String name, MirrorScope scope, Scheduler clock) {
         this.name = name;
-        loadTimeMs = clock.getCurrentTimeMillis();
+        startTimeMs = clock.getCurrentTimeMillis();
         exportNanos = clock.getNanoTime();
         versionImportNanos = exportNanos;
         applyScope(scope);
@@ -130,6 +133,7 @@ public final class GroupState {
             } else {
                 session = session == null ? createSession() : session;
                 lastSubscribedTopics = subscribedTopics;
+                compactedPatterns = null;
                 patterns = subscriptions.values().stream()
                         .map(Subscription::pattern)
                         .filter(pattern -> !pattern.isEmpty() && pattern.length() <= MAX_PATTERN_LENGTH)
@@ -176,6 +180,35 @@ public final class GroupState {
         discoveryTimeMs = Math.max(discoveryTimeMs, timeMs);
     }
 
+    /** Returns a time such that the group's first consumers discovered all older topics when they started. */
+    public long getStartTimeMs() {
+        return startTimeMs;
+    }
+
+    /** Ignores a {@code timeMs} that is not positive, as in the records of former releases. */
+    public void setStartTimeMs(long timeMs) {
+        startTimeMs = timeMs > 0 ? timeMs : startTimeMs;
+    }
+
+    /** Records that the group has had members, unless their subscription is known. {@code pattern} may be empty. */
+    public void recordCompactedSubscription(String pattern) {
+        if (!getTopicsToSeed().isEmpty()) {
+            return;
+        }
+        if (compactedPatterns == null) {
+            compactedPatterns = new HashSet<>();
+        }
+        if (!pattern.isEmpty()
+                && pattern.length() <= MAX_PATTERN_LENGTH
+                && compactedPatterns.size() < MAX_PATTERN_COUNT) {
+            compactedPatterns.add(pattern);
+        }
+    }
+
+    public @Nullable Set<String> getCompactedPatterns() {
+        return compactedPatterns;
+    }
+
     /** Records a commit of a member, which is a {@code reset} if no consumption explains it. */
     void recordMemberCommit(boolean reset, long timestampMs) {
         if (session != null) {
@@ -200,6 +233,13 @@ public final class GroupState {
     public boolean hasCommit() {
         return positions.values().stream()
                 .anyMatch(position -> position.mergeVersions().getKind() == CheckpointVersion.Kind.COMMIT);
+    }
+
+    /** Returns whether a consumer that starts at this site finds an offset other than a presumed seed. */
+    public boolean hasLocalOffset() {
+        return positions.values().stream()
+                .anyMatch(position ->
+                        position.getCommittedOffset() != PositionState.NO_OFFSET && !position.isSeedPresumed());
     }
 
     /** Returns the broker-side patterns of the last subscription that had members. */
@@ -257,6 +297,7 @@ public final class GroupState {
     /** Forgets the subscription of members that have left, because the group has expired or was deleted. */
     void clearFormerSubscription() {
         lastSubscribedTopics = getSubscribedTopics();
+        compactedPatterns = null;
     }
 
     void addRestoredTopic(String topic) {

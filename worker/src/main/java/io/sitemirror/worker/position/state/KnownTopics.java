@@ -3,6 +3,8 @@ package io.sitemirror.worker.position.state;
 import io.sitemirror.worker.proto.StoredTopics;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,7 @@ public final class KnownTopics {
     /** Keeps the record below the message limit. With more topics, a successor detects no new ones. */
     private static final int MAX_STORED_TOPIC_COUNT = 50_000;
 
-    /** When this owner learned of a new topic, and whether that was at its creation or at a takeover. */
+    /** When the shard learned of a new topic, and whether this owner saw it appear. */
     private record Creation(long timeMs, boolean observed) {}
 
     private final Map<String, Integer> previousPartitionCounts = new HashMap<>();
@@ -53,11 +55,13 @@ public final class KnownTopics {
         }
         StoredTopics.Builder stored = StoredTopics.newBuilder();
         scope.topics()
-                .forEach((name, topic) ->
-                        stored.addHashes(hashTopic(name, topic.localId())).addPartitionCounts(topic.partitionCount()));
+                .forEach((name, topic) -> stored.addHashes(hashTopic(name, topic.localId()))
+                        .addPartitionCounts(topic.partitionCount())
+                        .addCreationTimesMs(Math.max(0, getCreationTimeMs(name))));
         scope.excludedTopics()
-                .forEach(name ->
-                        stored.addHashes(hashTopic(name, Uuid.ZERO_UUID)).addPartitionCounts(0));
+                .forEach(name -> stored.addHashes(hashTopic(name, Uuid.ZERO_UUID))
+                        .addPartitionCounts(0)
+                        .addCreationTimesMs(0));
         return stored.build();
     }
 
@@ -67,6 +71,7 @@ public final class KnownTopics {
         for (int index = 0; index < stored.getHashesCount(); index++) {
             counts.put(stored.getHashes(index), stored.getPartitionCounts(index));
         }
+        restoreCreations(stored);
         state.getScope()
                 .topics()
                 .forEach((name, topic) -> recordTopic(
@@ -75,6 +80,19 @@ public final class KnownTopics {
                         counts.get(hashTopic(name, topic.localId())),
                         counts.containsKey(hashTopic(name, Uuid.ZERO_UUID)),
                         /* observed= */ creations.containsKey(name)));
+    }
+
+    private void restoreCreations(StoredTopics stored) {
+        Long2LongMap timesMs = new Long2LongOpenHashMap();
+        for (int index = 0; index < stored.getCreationTimesMsCount(); index++) {
+            timesMs.put(stored.getHashes(index), stored.getCreationTimesMs(index));
+        }
+        state.getScope().topics().forEach((name, topic) -> {
+            long timeMs = timesMs.get(hashTopic(name, topic.localId()));
+            if (timeMs > 0) {
+                creations.putIfAbsent(name, new Creation(timeMs, /* observed= */ false));
+            }
+        });
     }
 
     /** Records that {@code newScope}, which differs in {@code changedTopics}, is about to replace the shard's scope. */
@@ -100,7 +118,7 @@ public final class KnownTopics {
         return creation != null && creation.observed() ? creation.timeMs() : -1;
     }
 
-    /** Returns when this owner learned of {@code topic}, or -1 if it was not new to the shard. */
+    /** Returns when the shard learned of {@code topic}, or -1 if it was never new. */
     public long getCreationTimeMs(String topic) {
         Creation creation = creations.get(topic);
         return creation == null ? -1 : creation.timeMs();

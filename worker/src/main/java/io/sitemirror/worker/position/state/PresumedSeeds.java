@@ -4,20 +4,21 @@ import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * The seeds in topics that appeared while a group's site was silent, or shortly before. Its client-side pattern may match
  * any of them. They are not exported, so a group that never moves gets none;
- * see journal/bug-unrelated-new-topic.md.
+ * see journal/bug-unrelated-new-topic.md. The seeds of a group that has only retired checkpoints stay local too.
  */
 public final class PresumedSeeds {
     /** They are committed during an outage, and must not delay the positions. */
-    private static final int MAX_SEED_COUNT = 3_000;
+    public static final int MAX_SEED_COUNT = 4_000;
 
-    /** The topics from before an outage are seeded first, and must leave room for later ones. */
-    private static final int MAX_SEED_COUNT_BEFORE_OUTAGE = 1_000;
+    /** The topics from before an outage, and {@code assign()} groups, must leave room for later topics. */
+    private static final int MAX_LOW_PRIORITY_SEED_COUNT = 1_000;
 
     /** The default {@code metadata.max.age.ms}, plus the time for a rebalance and the export of its seeds. */
     private static final long MAX_DISCOVERY_TIME_MS = 315_000;
@@ -32,8 +33,12 @@ public final class PresumedSeeds {
         this.state = state;
     }
 
-    /** Returns the topics that {@code group} may read, but has had no chance to subscribe to. */
-    public List<Topic> findTopics(GroupState group) {
+    /**
+     * Returns the topics that {@code group} may read, but has had no chance to discover.
+     *
+     * @param subscribed whether to consider the commits of members, or those of {@code assign()} consumers
+     */
+    public List<Topic> findTopics(GroupState group, boolean subscribed) {
         if (!state.hasSilentSite() || group.isLastActiveSite()) {
             return List.of();
         }
@@ -42,7 +47,7 @@ public final class PresumedSeeds {
             for (CheckpointVersion winner : position.mergeVersions().winners()) {
                 if (winner.kind() == CheckpointVersion.Kind.COMMIT
                         && !winner.passive()
-                        && List.of().equals(winner.details().patterns())) {
+                        && Objects.equals(winner.details().patterns(), subscribed ? List.of() : null)) {
                     startMs = Math.min(startMs, state.getSilenceStartMs(winner.site()));
                 }
             }
@@ -51,12 +56,13 @@ public final class PresumedSeeds {
             return List.of();
         }
         // A consumer discovers all topics at its start.
-        long discoveredMs = Math.max(startMs - MAX_DISCOVERY_TIME_MS, group.loadTimeMs);
+        long discoveredMs = Math.max(startMs - MAX_DISCOVERY_TIME_MS, group.getStartTimeMs());
         return Stream.concat(
                         state.knownTopics.findTopicsCreatedBetween(startMs, Long.MAX_VALUE).stream()
-                                .map(name -> new Topic(name, MAX_SEED_COUNT)),
+                                .map(name ->
+                                        new Topic(name, subscribed ? MAX_SEED_COUNT : MAX_LOW_PRIORITY_SEED_COUNT)),
                         state.knownTopics.findTopicsCreatedBetween(discoveredMs, startMs).stream()
-                                .map(name -> new Topic(name, MAX_SEED_COUNT_BEFORE_OUTAGE)))
+                                .map(name -> new Topic(name, MAX_LOW_PRIORITY_SEED_COUNT)))
                 .toList();
     }
 
@@ -86,9 +92,15 @@ public final class PresumedSeeds {
         }
     }
 
-    /** Lets the local seed of {@code position} expire if every site is reachable. */
+    /** Lets the local seed of {@code position} expire if it is committed, and every site is reachable. */
     void retireSeed(PositionState position) {
-        if (position.isSeedPresumed() && !state.hasSilentSite() && position.getUnconvertedCommit() == null) {
+        boolean pending = position.getCommittedOffset() == PositionState.NO_OFFSET
+                && position.group.included
+                && state.getScope().includesPartition(position.partition);
+        if (position.isSeedPresumed()
+                && !pending
+                && !state.hasSilentSite()
+                && position.getUnconvertedCommit() == null) {
             positions.remove(position);
             state.retireLocalCheckpoint(position);
         }

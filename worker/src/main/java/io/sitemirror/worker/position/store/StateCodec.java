@@ -98,6 +98,7 @@ public final class StateCodec {
                 StoredSubscription stored = StoredSubscription.parseFrom(value);
                 GroupState group = state.getOrCreateGroup(key.getGroup());
                 group.leaderEpoch = Math.max(group.leaderEpoch, stored.getLeaderEpoch());
+                group.setStartTimeMs(stored.getGroupStartTimeMs());
                 group.setSubscription(
                         key.getSubscription(),
                         new Subscription(
@@ -118,6 +119,8 @@ public final class StateCodec {
                                 .toList());
                 GroupState group = state.getOrCreateGroup(key.getGroup());
                 group.restoreDiscoveryTime(block.getDiscoveryTimeMs());
+                group.setStartTimeMs(block.getGroupStartTimeMs());
+                group.seeded |= block.getGroupSeeded();
                 for (Position stored : block.getPositionsList()) {
                     TopicPartition partition =
                             new TopicPartition(tables.topics().get(stored.getTopicIndex()), stored.getPartition());
@@ -137,8 +140,10 @@ public final class StateCodec {
     }
 
     private static KeyValue encodeBlock(PositionBlock block, Map<CheckpointVersion, CheckpointGeneration> versions) {
-        StoredPositionBlock.Builder value =
-                StoredPositionBlock.newBuilder().setDiscoveryTimeMs(block.group.getStoredDiscoveryTimeMs());
+        StoredPositionBlock.Builder value = StoredPositionBlock.newBuilder()
+                .setDiscoveryTimeMs(block.group.getStoredDiscoveryTimeMs())
+                .setGroupStartTimeMs(block.group.getStartTimeMs())
+                .setGroupSeeded(block.group.seeded);
         BlockTables tables =
                 new BlockTables(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         MetadataEncoder metadataEncoder = new MetadataEncoder();
@@ -170,6 +175,7 @@ public final class StateCodec {
                                 .addAllTopics(selectStoredTopics(group, subscription))
                                 .setPattern(subscription.pattern())
                                 .setLeaderEpoch(group.leaderEpoch)
+                                .setGroupStartTimeMs(group.getStartTimeMs())
                                 .build());
     }
 

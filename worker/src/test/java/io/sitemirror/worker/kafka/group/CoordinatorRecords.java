@@ -11,6 +11,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
@@ -92,6 +94,10 @@ public final class CoordinatorRecords {
                 topics == null ? null : new ConsumerGroupRegularExpressionValue().setTopics(topics),
                 0,
                 0);
+    }
+
+    public static LogRecord createGroupEpoch(String group) {
+        return createRecord(new ConsumerGroupMetadataKey().setGroupId(group), new ConsumerGroupMetadataValue(), 0, 0);
     }
 
     static LogRecord createRecord(ApiMessage key, @Nullable ApiMessage value, int version, long timeMs) {
