@@ -273,20 +273,39 @@ class FailoverEvidenceTest extends PositionScenario {
         assertThat(runFailover(north, null).state()).isEqualTo(expected);
     }
 
-    @Test
-    void storedStreamsTopologyAtTheTargetMustCoverAnInputWithoutACommit() {
+    @ParameterizedTest
+    @CsvSource({
+        "north.orders orders harbor.orders, false, WOULD_SKIP",
+        "north.orders orders harbor.orders, true, WOULD_SKIP",
+        "north.orders harbor.orders, false, SEEDED",
+        "north.orders harbor.orders, true, SOURCE_UNREACHABLE"
+    })
+    void storedStreamsTopologyAtTheTargetMustCoverAnInputWithoutACommit(
+            String sourceTopics, boolean sourceDark, State expected) {
         north.coordinator
                 .getLog(GroupRecord.TOPIC, READER)
                 .appendRecords(List.of(CoordinatorRecords.createTopology(READER, List.of("orders", "harbor.orders"))));
         east.coordinator
                 .getLog(GroupRecord.TOPIC, READER)
-                .appendRecords(List.of(
-                        CoordinatorRecords.createTopology(READER, List.of("north.orders", "orders", "harbor.orders"))));
+                .appendRecords(List.of(CoordinatorRecords.createTopology(READER, List.of(sourceTopics.split(" ")))));
         east.commitPosition(READER, "north", 400);
         east.commitPosition(READER, "harbor", 400);
         mesh.advanceSeconds(10);
+        if (sourceDark) {
+            east.stopSite();
+            mesh.advanceSeconds(15);
+        }
 
-        assertThat(runFailover(north, null).state()).isEqualTo(State.WOULD_SKIP);
+        State state = runFailover(north, null).state();
+
+        if (sourceDark && expected == State.WOULD_SKIP) {
+            KnownBug.expectFailure(
+                    "streams-input-without-commit",
+                    "but was: SOURCE_UNREACHABLE",
+                    () -> assertThat(state).isEqualTo(expected));
+        } else {
+            assertThat(state).isEqualTo(expected);
+        }
     }
 
     @ParameterizedTest
