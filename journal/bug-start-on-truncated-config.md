@@ -11,10 +11,12 @@ Found by a review of the configuration reader. Only reloads waited for the write
 `ConfigFileWatcher` now decides this for starts and reloads. Test: `ConfigFileWatcherTest`.
 
 Cost: a start within 10 s of a write waits for the remainder. A mounted ConfigMap is always new, so it needs the marker. The testbed backdates the file that it has written.
-A writer that pauses for over 10 s cannot be told from one that has finished; renaming avoids that.
 
-`ConfigFileWatcherTest.fileOfAPausedWriterIsNotComplete` is expected to fail. Java cannot tell whether another process has a file open, and the writer can be on another host or reopen it;
-requiring the end marker would refuse every existing file.
+**A paused writer.** "Java cannot tell whether another process has a file open" was a wrong guess: Linux shows that in `/proc`. A settled file now also waits while a visible process
+has it open for writing, and the log names that process (`fileOfAPausedWriterIsNotComplete`). That costs one scan of `/proc` per start or change, and a program that keeps the finished file open must end it with the marker.
+
+**What no worker can know.** A script can close the file and append the rest later, or write from another host. Until it does, the file's bytes, times and descriptors are those of
+a finished file with fewer exclusions, which must apply. Only a required end marker separates them, and that would refuse every existing file. `fileOfAWriterThatReopensItIsNotComplete` is expected to fail.
 
 A typographic dash in a character class, as in a pattern that was pasted from a document, also excluded too little. A topic pattern with a character outside ASCII is now refused (`TopicPatternsTest`, which failed before).
 Any other typo gives a valid pattern for other names.

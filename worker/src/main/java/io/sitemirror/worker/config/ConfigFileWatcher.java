@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -26,6 +27,7 @@ public final class ConfigFileWatcher {
     private final LongSupplier nanoClock;
     private FileVersion version;
     private long changeNanos;
+    private Optional<String> writerProcessId = Optional.empty();
 
     ConfigFileWatcher(Path file, LongSupplier nanoClock) {
         this.file = file;
@@ -66,10 +68,24 @@ public final class ConfigFileWatcher {
         return true;
     }
 
-    /** Returns whether the last polled version ends with YAML's document end marker, or has settled. */
+    /** Returns whether the last polled version ends with YAML's document end marker, or has settled and has no writer. */
     boolean isComplete() {
         return version.content().stripTrailing().endsWith(END_MARKER)
-                || nanoClock.getAsLong() - changeNanos >= SETTLING_TIME.toNanos();
+                || (nanoClock.getAsLong() - changeNanos >= SETTLING_TIME.toNanos()
+                        && !checkWriter()
+                        && version.equals(readVersion()));
+    }
+
+    private boolean checkWriter() {
+        Optional<String> processId = Files.isRegularFile(file) ? OpenFileWriters.findProcessId(file) : Optional.empty();
+        if (processId.isPresent() && !processId.equals(writerProcessId)) {
+            LOG.warn(
+                    "{} is not applied while process {} has it open for writing; close it, or end it with the line '...'",
+                    file,
+                    processId.get());
+        }
+        writerProcessId = processId;
+        return processId.isPresent();
     }
 
     /** Reading would consume a pipe. {@link ConfigReader} reports an unreadable file. */

@@ -4,6 +4,7 @@ import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,8 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class ConfigFileWatcherTest {
@@ -56,6 +59,7 @@ class ConfigFileWatcherTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
     void fileOfAPausedWriterIsNotComplete() throws IOException {
         Path file = directory.resolve("sitemirror.yaml");
         AtomicLong nowNanos = new AtomicLong();
@@ -67,12 +71,36 @@ class ConfigFileWatcherTest {
             nowNanos.set(TimeUnit.SECONDS.toNanos(11));
             watcher.pollChange();
 
-            expectFailure(
-                    "start-on-truncated-config",
-                    "file is complete",
-                    () -> assertThat(watcher.isComplete())
-                            .as("file is complete")
-                            .isFalse());
+            assertThat(watcher.isComplete()).as("file is complete").isFalse();
         }
+    }
+
+    @Test
+    void readerDoesNotDelayAFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("sitemirror.yaml"), TRUNCATED_YAML);
+        try (InputStream reader = Files.newInputStream(file)) {
+            assertThat(reader.read()).isPositive();
+            assertThat(isCompleteAfterPause(file)).isTrue();
+        }
+    }
+
+    /** A script appends the rest with another command. */
+    @Test
+    void fileOfAWriterThatReopensItIsNotComplete() throws IOException {
+        Path file = Files.writeString(directory.resolve("sitemirror.yaml"), TRUNCATED_YAML);
+        expectFailure(
+                "start-on-truncated-config",
+                "file is complete",
+                () -> assertThat(isCompleteAfterPause(file))
+                        .as("file is complete")
+                        .isFalse());
+    }
+
+    private static boolean isCompleteAfterPause(Path file) {
+        AtomicLong nowNanos = new AtomicLong();
+        ConfigFileWatcher watcher = new ConfigFileWatcher(file, nowNanos::get);
+        nowNanos.set(TimeUnit.SECONDS.toNanos(11));
+        watcher.pollChange();
+        return watcher.isComplete();
     }
 }
