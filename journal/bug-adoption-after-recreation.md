@@ -26,6 +26,14 @@ If none has its key, value and timestamp, the origin was recreated. Timestamps d
 The two tests with such timestamps failed before. Cost: one local read of the whole partition if the record is absent. A topic is copied again by mistake, with `origin_recreated`, if a transform
 changed its records, or if retention deleted that record but not those that a killed MirrorMaker 2 wrote after it.
 
-**What remains.** A remote topic that retention has emptied has no evidence at all, and copying from the start would repeat the records of every origin that retains longer.
-`copiesARecreatedOriginFromItsStartIfRetentionHasEmptiedTheRemoteTopic` is expected to fail. So is `copiesTheEarlierRecordsOfAnOriginThatWasReloadedWithTheAdoptedOnes`, from the same
-independent test: both logs then equal those of one origin whose MirrorMaker 2 started at `latest` and was killed.
+**An emptied remote topic.** "It has no evidence at all" was a wrong guess. MirrorMaker 2 stored its progress after the records below it were produced, so the time of that progress, plus 5 s,
+replaces the largest timestamp (`MirrorMakerAdopterTest.timeOfTheProgressBoundsTheTimestampsOfAnEmptiedTopic`). If the last record has a timestamp further in the future, the origin's retained records are copied again.
+
+**A reloaded origin.** After a clean stop, the record at the progress is the last adopted one. If others follow it and `start` is `earliest`, the key and value at offset 0 of both logs must be equal too
+(`copiesAReloadedOriginFromItsStartIfItsFirstRecordWasNotAdopted`). The topic of a killed MirrorMaker 2 that had started at `latest` is thus copied again unless `start` says so.
+A first version also compared the timestamps, and failed `continuesIfTheCopyHasDeletedARecordWithALaterTimestamp`.
+
+**What no worker can know.** Kafka stores no creation time of a topic, and the progress has no topic ID, so the records are the only evidence. A new origin with old timestamps and an emptied remote topic
+equal an old origin that retains longer than its remote topic. A reloaded origin whose records below the progress end like the adopted ones equals an origin that MirrorMaker 2 copied from a later offset.
+In each pair, resuming skips records in the first history, and starting again duplicates them in the second.
+`copiesARecreatedOriginFromItsStartIfRetentionHasEmptiedTheRemoteTopic` and `copiesTheEarlierRecordsOfAnOriginThatWasReloadedWithTheAdoptedOnes` are expected to fail.

@@ -4,6 +4,8 @@ import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 
 import io.sitemirror.worker.config.MirrorMakerConnector;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.migration.TargetCluster.LogOffsets;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.admin.TopicConsumers;
@@ -25,6 +27,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -47,12 +50,14 @@ final class BrokerTargetCluster implements TargetCluster {
 
     private final Function<String, MirrorMakerConnector> connectorsByOrigin;
     private final Admin admin;
+    private final KafkaClients clients;
     private final TopicAdmin topics;
     private final TopicConsumers consumers;
 
     BrokerTargetCluster(Admin admin, KafkaClients clients, Function<String, MirrorMakerConnector> connectorsByOrigin) {
         this.connectorsByOrigin = connectorsByOrigin;
         this.admin = admin;
+        this.clients = clients;
         topics = new TopicAdmin(admin, clients);
         consumers = new TopicConsumers(clients);
     }
@@ -130,6 +135,13 @@ final class BrokerTargetCluster implements TargetCluster {
         return timestamps;
     }
 
+    @Override
+    public Map<TopicPartition, Long> findCopiedStartOffsets(List<TopicPartition> partitions, Uuid originTopicId) {
+        try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_UNCOMMITTED)) {
+            return new CopiedStartSearch(reader, originTopicId).findStartOffsets(partitions);
+        }
+    }
+
     private List<TopicPartition> listPartitions(String topic) {
         try {
             return getResult(topics.describeTopic(topic)).partitions().stream()
@@ -167,7 +179,7 @@ final class BrokerTargetCluster implements TargetCluster {
                     throw new TimeoutException("Cannot read MirrorMaker 2's offset topic to its end");
                 }
                 for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-                    progress.applyRecord(record.key(), record.value());
+                    progress.applyRecord(record.key(), record.value(), record.timestamp());
                     progressNanos = System.nanoTime();
                 }
             }

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class MirrorMakerAdopter implements CopyAdopter {
     static final Duration MIN_IDLE_TIME = Duration.ofSeconds(3);
 
+    private static final long MAX_PRODUCER_CLOCK_SKEW_MS = 5_000;
+
     private record Observation(List<Long> endOffsets, long sinceNanos) {}
 
     private final Map<String, Observation> observations = new HashMap<>();
@@ -109,14 +111,26 @@ public final class MirrorMakerAdopter implements CopyAdopter {
         // A topic that starts with origin headers is SiteMirror's own copy, to which the progress does not apply.
         return logs.stream().allMatch(LogOffsets::isEmpty)
                         || cluster.containsForeignRecords(candidate.name(), logs.size())
-                ? new Adopted(addMaxTimestamps(candidate.name(), prefixes))
+                ? new Adopted(completePrefixes(candidate, prefixes, progress))
                 : null;
     }
 
-    private Map<Integer, AdoptedPrefix> addMaxTimestamps(String name, Map<Integer, AdoptedPrefix> prefixes) {
-        Map<Integer, Long> timestamps = cluster.findMaxTimestamps(name, prefixes.keySet());
-        prefixes.replaceAll((index, prefix) ->
-                new AdoptedPrefix(prefix.copyEndOffset(), prefix.originEnd(), timestamps.getOrDefault(index, -1L)));
+    private Map<Integer, AdoptedPrefix> completePrefixes(
+            Candidate candidate, Map<Integer, AdoptedPrefix> prefixes, StoredProgress progress) {
+        Map<Integer, Long> timestamps = cluster.findMaxTimestamps(candidate.name(), prefixes.keySet());
+        Map<TopicPartition, Long> copiedStartOffsets = cluster.findCopiedStartOffsets(
+                streamPartitions(candidate).toList(), candidate.origin().topicId());
+        prefixes.replaceAll((index, prefix) -> {
+            long maxTimestamp = timestamps.getOrDefault(index, -1L);
+            // Progress is stored after its records were produced, so its time bounds those that retention has deleted.
+            long progressMs =
+                    progress.getTimestamp(new TopicPartition(candidate.origin().name(), index));
+            return new AdoptedPrefix(
+                    copiedStartOffsets.getOrDefault(
+                            new TopicPartition(candidate.name(), index), prefix.copyEndOffset()),
+                    prefix.originEnd(),
+                    maxTimestamp < 0 && progressMs >= 0 ? progressMs + MAX_PRODUCER_CLOCK_SKEW_MS : maxTimestamp);
+        });
         return Map.copyOf(prefixes);
     }
 

@@ -17,6 +17,7 @@ final class StoredProgress {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
+    private final Map<TopicPartition, Long> timestamps = new HashMap<>();
     private final String originSite;
     private final String connectorName;
 
@@ -26,7 +27,7 @@ final class StoredProgress {
     }
 
     /** Applies the next record. A tombstone or an unreadable value removes the partition's progress. */
-    void applyRecord(byte @Nullable [] key, byte @Nullable [] value) {
+    void applyRecord(byte @Nullable [] key, byte @Nullable [] value, long timestamp) {
         JsonNode keyNode = parseJson(key);
         JsonNode source = keyNode.path(1);
         if (!keyNode.path(0).asText().equals(connectorName)
@@ -39,6 +40,7 @@ final class StoredProgress {
         JsonNode offset = parseJson(value).path("offset");
         if (offset.isIntegralNumber() && offset.longValue() >= 0) {
             nextOffsets.put(partition, offset.longValue() + 1);
+            timestamps.put(partition, timestamp);
         } else {
             nextOffsets.remove(partition);
         }
@@ -48,6 +50,11 @@ final class StoredProgress {
     @Nullable
     Long findNextOffset(TopicPartition originPartition) {
         return nextOffsets.get(originPartition);
+    }
+
+    /** Returns the time at which the progress was stored, or -1. */
+    long getTimestamp(TopicPartition originPartition) {
+        return timestamps.getOrDefault(originPartition, -1L);
     }
 
     private static JsonNode parseJson(byte @Nullable [] bytes) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 
 /** The blocking reads that an adoption needs from the local cluster. */
 interface TargetCluster {
@@ -28,6 +29,9 @@ interface TargetCluster {
 
     /** Returns whether the first record of any partition lacks the origin header. */
     boolean containsForeignRecords(String topic, int partitionCount);
+
+    /** Returns, for each partition that ends with records copied from {@code originTopicId}, the offset after the last record before them. */
+    Map<TopicPartition, Long> findCopiedStartOffsets(List<TopicPartition> partitions, Uuid originTopicId);
 
     /** Returns, by partition index, a timestamp that none of its records exceeded at the origin, or -1 if it is empty. */
     Map<Integer, Long> findMaxTimestamps(String topic, Set<Integer> partitionIndexes);

@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.feed.GuardedFeed;
 import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.feed.RecordFingerprint;
@@ -421,16 +422,17 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     private void probeAdoption(AdoptedPrefix prefix) {
         state = State.PROBING;
-        operation = new AdoptionProbe(createSearchScope(), prefix, start -> {
-            state = State.IDLE;
-            adoptionProbed = start.isEmpty();
-            if (start.isPresent()) {
-                problems.reportObsoleteAdoption(prefix.originEnd().offset());
-                queue.resolveDivergence(start.get(), null, 0, 0);
-            } else {
-                continueCopying();
-            }
-        });
+        operation = new AdoptionProbe(
+                createSearchScope(), prefix, settings.start().equals(StartPosition.EARLIEST), start -> {
+                    state = State.IDLE;
+                    adoptionProbed = start.isEmpty();
+                    if (start.isPresent()) {
+                        problems.reportObsoleteAdoption(prefix.originEnd().offset());
+                        queue.resolveDivergence(start.get(), null, 0, 0);
+                    } else {
+                        continueCopying();
+                    }
+                });
     }
 
     private void searchCommonHistory(Divergence divergence) {

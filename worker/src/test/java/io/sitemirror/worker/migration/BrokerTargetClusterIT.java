@@ -3,12 +3,14 @@ package io.sitemirror.worker.migration;
 import static io.sitemirror.worker.testing.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.config.MirrorMakerConnector;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.TestTopics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,36 @@ class BrokerTargetClusterIT {
                                     BrokerTargetClusterIT::getConnector)
                             .findMaxTimestamps(topic, Set.of(0, 1)))
                     .isEqualTo(Map.of(0, nowMs, 1, -1L));
+        }
+    }
+
+    @Test
+    void findsWhereWorkersHaveContinuedEachPartition() throws Exception {
+        EmbeddedKafka kafka = EmbeddedKafka.getShared();
+        String topic = "north.adopted-twice";
+        // M is a record of MirrorMaker 2, and W one of a worker.
+        List<String> writers = List.of("MMMWWWWW", "MMM", "MWWWWWM", "WW", "");
+        List<TopicPartition> partitions = new ArrayList<>();
+        try (Admin admin = kafka.createAdmin();
+                KafkaProducer<String, String> producer = new KafkaProducer<>(
+                        kafka.getClientProperties(), new StringSerializer(), new StringSerializer())) {
+            TestTopics.createTopic(admin, topic, writers.size());
+            for (int index = 0; index < writers.size(); index++) {
+                partitions.add(new TopicPartition(topic, index));
+                for (int offset = 0; offset < writers.get(index).length(); offset++) {
+                    ProducerRecord<String, String> record = new ProducerRecord<>(topic, index, "key", "value");
+                    if (writers.get(index).charAt(offset) == 'W') {
+                        record.headers().add(OriginHeader.KEY, new OriginHeader(Uuid.ONE_UUID, 0, offset).encode());
+                    }
+                    producer.send(record).get();
+                }
+            }
+            assertThat(new BrokerTargetCluster(
+                                    admin,
+                                    new KafkaClients(kafka.getClientProperties()),
+                                    BrokerTargetClusterIT::getConnector)
+                            .findCopiedStartOffsets(partitions, Uuid.ONE_UUID))
+                    .isEqualTo(Map.of(partitions.get(0), 3L, partitions.get(3), 0L));
         }
     }
 

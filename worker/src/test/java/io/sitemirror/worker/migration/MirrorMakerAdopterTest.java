@@ -1,6 +1,5 @@
 package io.sitemirror.worker.migration;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,6 +30,8 @@ class MirrorMakerAdopterTest implements TargetCluster {
     private boolean running;
     private boolean foreign = true;
     private long nowNanos;
+    private long maxTimestamp = 5_000;
+    private Map<TopicPartition, Long> copiedStartOffsets = Map.of();
     private final MirrorMakerAdopter adopter = new MirrorMakerAdopter(this, () -> nowNanos);
 
     @BeforeEach
@@ -38,7 +39,7 @@ class MirrorMakerAdopterTest implements TargetCluster {
         storeProgress("north", 0, "{\"offset\":50}");
         storeProgress("north", 0, "{\"offset\":99}");
         storeProgress("east", 0, "{\"offset\":500}");
-        progress.applyRecord("not JSON".getBytes(UTF_8), null);
+        progress.applyRecord("not JSON".getBytes(UTF_8), null, -1);
     }
 
     @Test
@@ -99,12 +100,8 @@ class MirrorMakerAdopterTest implements TargetCluster {
         assertThat(inspectTwice()).isEqualTo(ADOPTED);
         logs[0] = new LogOffsets(0, 15, 15);
 
-        Decision decision = inspectTwice();
-
-        expectFailure(
-                "catalog-deletion-readopts-copy",
-                "copyEndOffset=15",
-                () -> assertThat(decision).isEqualTo(ADOPTED));
+        copiedStartOffsets = Map.of(new TopicPartition("north.orders", 0), 10L);
+        assertThat(inspectTwice()).isEqualTo(ADOPTED);
     }
 
     @Test
@@ -113,6 +110,20 @@ class MirrorMakerAdopterTest implements TargetCluster {
         logs[0] = new LogOffsets(10, 10, 10);
 
         assertThat(inspectTwice()).isEqualTo(ADOPTED);
+    }
+
+    @Test
+    void timeOfTheProgressBoundsTheTimestampsOfAnEmptiedTopic() {
+        logs[0] = new LogOffsets(10, 10, 10);
+        maxTimestamp = -1;
+        assertThat(inspectTwice())
+                .isEqualTo(new Adopted(
+                        Map.of(0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 25_000))));
+    }
+
+    @Override
+    public Map<TopicPartition, Long> findCopiedStartOffsets(List<TopicPartition> partitions, Uuid originTopicId) {
+        return copiedStartOffsets;
     }
 
     @Override
@@ -133,7 +144,7 @@ class MirrorMakerAdopterTest implements TargetCluster {
 
     @Override
     public Map<Integer, Long> findMaxTimestamps(String topic, Set<Integer> partitionIndexes) {
-        return Map.of(0, 5_000L);
+        return Map.of(0, maxTimestamp);
     }
 
     @Override
@@ -144,7 +155,7 @@ class MirrorMakerAdopterTest implements TargetCluster {
     private void storeProgress(String cluster, int partition, String value) {
         String key = "[\"MirrorSourceConnector\",{\"cluster\":\"%s\",\"partition\":%d,\"topic\":\"orders\"}]"
                 .formatted(cluster, partition);
-        progress.applyRecord(key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8));
+        progress.applyRecord(key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8), 20_000);
     }
 
     private Decision inspectTwice() {

@@ -19,6 +19,7 @@ import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** MirrorMaker 2 has copied 200 records with the timestamp 100. */
@@ -182,6 +183,43 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
                         .anyMatch(record -> record.timestamp() == 50));
     }
 
+    @Test
+    void copiesAReloadedOriginFromItsStartIfItsFirstRecordWasNotAdopted() {
+        origin.appendRecords(createEarlierRecords(100));
+        origin.appendRecords(createRecords(200, 100));
+        runSink();
+        assertThat(target.getCopiedHeaders(0)).hasSize(300);
+    }
+
+    @Test
+    void continuesAfterACleanStopOfAMirrorMakerThatStartedLate() {
+        origin.appendRecords(createEarlierRecords(100));
+        origin.appendRecords(createRecords(99, 100));
+        origin.appendRecords(createRecords(3, 110));
+        copy.appendRecords(createRecords(1, 110));
+        setPrefix(201, 110);
+        runSink();
+        assertThat(target.getCopiedHeaders(0)).hasSize(2);
+    }
+
+    @Test
+    void continuesIfOnlyTheOriginRetainsItsFirstRecord() {
+        origin.appendRecords(createEarlierRecords(1));
+        origin.appendRecords(createRecords(201, 100));
+        copy.deleteRecordsBefore(1);
+        runSink();
+        assertThat(target.getCopiedHeaders(0)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 8", "101, 208"})
+    void comparesTheOriginOfAnEmptiedRemoteTopicWithTheTimeOfTheProgress(long timestamp, int expectedCount) {
+        origin.appendRecords(createRecords(208, timestamp));
+        copy.deleteRecordsBefore(200);
+        runSink();
+        assertThat(target.getCopiedHeaders(0)).hasSize(expectedCount);
+    }
+
     private void setPrefix(long copyEndOffset, long maxTimestamp) {
         RemoteTopic topic = target.catalog.get().remoteTopics().get(SinkFixture.COPY);
         AdoptedPrefix prefix =
@@ -192,5 +230,9 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
 
     private static List<LogRecord> createRecords(int count, long timestamp) {
         return Collections.nCopies(count, new LogRecord(0, timestamp, null, null, new Header[0]));
+    }
+
+    private static List<LogRecord> createEarlierRecords(int count) {
+        return Collections.nCopies(count, new LogRecord(0, 50, null, ByteBuffer.allocate(1), new Header[0]));
     }
 }

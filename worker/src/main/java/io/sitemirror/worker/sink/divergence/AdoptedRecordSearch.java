@@ -26,11 +26,13 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
     private long windowStartOffset;
     private long windowEndOffset;
     private long recordCount;
+    private long laterWindowsRecordCount;
     private long markerCount;
     private long maxTimestamp = -1;
     private boolean newerValueFound;
     private boolean contentFound;
     private boolean recordFound;
+    private boolean laterRecordFound;
 
     /** {@code onResult} receives true only if the prefix has records, and shows that it never had {@code expected}. */
     AdoptedRecordSearch(SearchScope scope, AdoptedPrefix prefix, OriginRecord expected, Consumer<Boolean> onResult) {
@@ -39,6 +41,11 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
         this.expected = expected;
         this.onResult = onResult;
         openWindow(prefix.copyEndOffset());
+    }
+
+    /** Returns whether the prefix continues after the record, which it does not after a clean stop of MirrorMaker 2. */
+    boolean hasLaterRecord() {
+        return laterRecordFound || (recordFound && laterWindowsRecordCount > 0);
     }
 
     @Override
@@ -76,6 +83,7 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
     private void openWindow(long endOffset) {
         cursor.cancel();
         windowEndOffset = endOffset;
+        laterWindowsRecordCount = recordCount;
         windowStartOffset =
                 Math.max(0, endOffset - Math.max(FIRST_WINDOW_OFFSET_COUNT, prefix.copyEndOffset() - endOffset));
         cursor = scope.reader()
@@ -91,6 +99,7 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
                     record != null && record.offset() < windowEndOffset;
                     record = records.readNext()) {
                 recordCount++;
+                laterRecordFound |= recordFound;
                 if (Objects.equals(record.key(), expected.key())) {
                     newerValueFound |= record.key() != null && record.timestamp() > expected.timestamp();
                     if (Objects.equals(record.value(), expected.value())) {

@@ -21,11 +21,17 @@ public final class AdoptionProbe implements Cancellable {
     private final SearchScope scope;
     private final AdoptedPrefix prefix;
     private final Consumer<Optional<OriginPosition>> onResult;
+    private final boolean startsAtEarliest;
     private Cancellable operation;
 
-    public AdoptionProbe(SearchScope scope, AdoptedPrefix prefix, Consumer<Optional<OriginPosition>> onResult) {
+    public AdoptionProbe(
+            SearchScope scope,
+            AdoptedPrefix prefix,
+            boolean startsAtEarliest,
+            Consumer<Optional<OriginPosition>> onResult) {
         this.scope = scope;
         this.prefix = prefix;
+        this.startsAtEarliest = startsAtEarliest;
         this.onResult = onResult;
         operation = new Window(prefix.originEnd().offset());
     }
@@ -33,6 +39,45 @@ public final class AdoptionProbe implements Cancellable {
     @Override
     public void cancel() {
         operation.cancel();
+    }
+
+    private void onLastRecordSearched(boolean absent) {
+        if (startsAtEarliest && operation instanceof AdoptedRecordSearch search && search.hasLaterRecord()) {
+            operation = new FirstRecord();
+        } else {
+            reportResult(absent);
+        }
+    }
+
+    private void reportResult(boolean absent) {
+        onResult.accept(absent ? Optional.of(prefix.getOriginStart()) : Optional.empty());
+    }
+
+    /** Compares the key and value at offset 0 of both logs, which differ if the adopted records were loaded into a new origin after earlier ones. */
+    private final class FirstRecord extends OriginProbe {
+        FirstRecord() {
+            super(scope, prefix.getOriginStart(), onResult);
+        }
+
+        @Override
+        public void onBlock(RecordBlock block) {
+            if (block.records().size() == 0 || block.records().getOffset(0) > 0) {
+                finishProbe(Optional.empty());
+                return;
+            }
+            OriginRecord firstRecord = block.records().get(0);
+            cancel();
+            operation = new AdoptedRecordSearch(
+                    scope,
+                    new AdoptedPrefix(1, prefix.originEnd(), Long.MAX_VALUE),
+                    firstRecord,
+                    AdoptionProbe.this::reportResult);
+        }
+
+        @Override
+        public void onRecordsLost(long firstLostOffset, OriginPosition nextPosition) {
+            finishProbe(Optional.empty());
+        }
     }
 
     /** Reads the last offsets below {@code endOffset}. */
@@ -84,11 +129,8 @@ public final class AdoptionProbe implements Cancellable {
                 finishProbe(Optional.of(prefix.getOriginStart()));
             } else {
                 cancel();
-                operation = new AdoptedRecordSearch(
-                        scope,
-                        prefix,
-                        lastRecord,
-                        absent -> onResult.accept(absent ? Optional.of(prefix.getOriginStart()) : Optional.empty()));
+                operation =
+                        new AdoptedRecordSearch(scope, prefix, lastRecord, AdoptionProbe.this::onLastRecordSearched);
             }
         }
     }
