@@ -1,8 +1,15 @@
-# A deleted catalog breaks an adopted copy
+# A deleted catalog broke an adopted copy
 
-Open; no fix was attempted. **Found by** an independent test of the operator's tools. After the deletion of `__sitemirror.catalog`, `verify` named 500 present records as missing.
+**Found by** an independent test of the operator's tools. After the deletion of `__sitemirror.catalog`, `verify` named 500 present records as missing.
 Without `adopt-topics`, copying stopped with `topic_name_collision`.
 
-**Cause, from reading.** Only the catalog stores the adopted prefix. A second adoption pairs the current log end with MirrorMaker 2's old progress. It should end the prefix at the first record with the origin's header.
+**Cause.** Only the catalog stored the adopted prefix. A second adoption paired the current log end with MirrorMaker 2's old progress.
 
-**Test.** `MirrorMakerAdopterTest.secondAdoptionEndsBeforeTheWorkersRecords` is expected to fail. A fix needs a new lookup in `TargetCluster`, which the test must then answer. No test shows the collision.
+**Fix.** `AdoptionBackup` keeps each adoption in `__sitemirror.adoptions` too, and a new catalog takes it from there. If both topics are deleted, `adopt-topics` is needed again,
+and the prefix then ends before the workers' records, which `CopiedStartSearch` finds.
+
+**Rejected.** Deriving everything from the log: a partition without a copied record does not show its origin offset, and MirrorMaker 2's progress may be deleted by then.
+
+**Tests.** `TopicReconciliationIT.restoresAnAdoptionThatTheCatalogHasLost`, `MirrorMakerAdopterTest.secondAdoptionEndsBeforeTheWorkersRecords`, `BrokerTargetClusterIT.findsWhereWorkersHaveContinuedEachPartition`
+
+**Cost.** One more internal topic at a site that has adopted a copy, which each leader reads once. An adoption reads the last 100 offsets of each partition.

@@ -6,6 +6,13 @@ Fixed. **Found by** an independent test of the operator's tools.
 
 **Cause and fix.** `PermissionCheck` tested no operation on the cluster. With `sync-acls` it now requires Alter among the cluster's authorized operations, at the cost of one request.
 
-**Open; no fix was attempted.** `TopicManager.reconcileSite` still creates copies after a failed ACL change.
+**Second cause and fix.** The result of the ACL step did not reach the step that creates copies. A copy is now neither created nor written, with `copy_awaits_acls`, while one of its denials is missing,
+or a grant that would be its first ACL, since a cluster can allow everyone. The catalog stores that decision, so it outlasts a leader change while the origin is dark.
+The origin had the same mistake: it exported topics although it could not read its ACLs. It now says so, and targets create no new copy; existing ones continue.
 
-**Test.** `SecuredDeploymentIT` runs `check` with `sync-acls` and only the ACLs of the documented table. `TopicReconciliationIT.copiesNoTopicWhoseDenialTheClusterRejects` is expected to fail.
+**Rejected.** Marking such a copy as not exported: `failover` would disregard it like a deleted topic. A paused copy counts towards lag.
+
+**Cost.** A site whose workers cannot import ACLs no longer receives restricted topics. One field each in the catalog and the export.
+
+**Test.** `SecuredDeploymentIT` runs `check` with `sync-acls` and only the ACLs of the documented table. `TopicReconciliationIT.copiesNoTopicWhoseDenialTheClusterRejects`, `pausesACopyWhoseNewDenialTheClusterRejects`,
+`createsNoCopyWhileItsOriginCannotReadItsAcls` and `SinkTaskTest.copyStaysEmptyWhileItsAclsAreMissing`.

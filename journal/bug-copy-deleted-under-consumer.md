@@ -17,12 +17,13 @@ A fixed delay: a consumer can be blocked for `max.poll.interval.ms`, so every de
 **Cost.** The refill starts at least 5 s later, and up to 6 minutes if a running group commits nothing. A running consumer repeats the whole copy.
 
 **A worker's start.** The hold was only in memory, so a worker that started after the recreation filled its partitions at once. The catalog now has the time of the replacement (`replaced_ms`), and a worker
-that starts within 6 minutes of it holds the copy too. If the hold had ended, that pauses the refill again, for 5 s or until each running group has committed. The test,
+that starts within 6 minutes of it holds the copy too. The test,
 `RefillGateTest.workerThatStartsAfterTheRecreationHoldsTheCopy`, then showed the other sites falling from 200 to 100: the last commit in the deleted copy was in no snapshot,
 and a successor cannot convert it. The position is now stored as soon as the recreation is known.
 
-**Open.** An `assign()` consumer that neither polls nor commits is invisible to the brokers. `RefillGateTest.pausedAssignConsumerSkipsNoRecordOfTheRefilledCopy` is expected to fail.
+**Regression.** An independent test found that such a start also held a released copy again, for 6 minutes if a running group had no commit in a partition. A log end above 0 does not show a release, because a held copy
+can get fence markers. The catalog now stores the release with the copy's topic ID (`RefillGateTest.memberThatJoinedAfterTheReleaseDoesNotHoldTheCopyAfterARestart`, `TopicReconciliationIT.storedRefillReleaseAppliesOnlyToItsIncarnation`).
 
-An independent test suspected that a worker's start holds a released copy again. It does, for 6 minutes, if a running group has no commit in a partition; this delay came with `replaced_ms`.
-`RefillGateTest.memberThatJoinedAfterTheReleaseDoesNotHoldTheCopyAfterARestart` is expected to fail. No fix was attempted. A log end above 0 does not show a release, because a held copy can get
-fence markers, so the release would have to be stored in the catalog.
+**What no worker can prevent.** An `assign()` consumer that neither polls nor commits sends no request, like one that has ended, so a hold for it could never end. Its next fetch names an offset and no record.
+That is right only if the new copy has each record at its former offset. The layout of markers and compaction gaps was deleted with the log, the offset syncs are a bounded summary of it, and a producer cannot choose offsets.
+Making the offset invalid instead lets `latest` skip. `RefillGateTest.pausedAssignConsumerSkipsNoRecordOfTheRefilledCopy` is expected to fail.

@@ -26,7 +26,9 @@ so they are never exported, and are deleted with the pattern's last import. Ther
 | Workers without authentication granted `User:ANONYMOUS` access from every host. A client that the origin refused read 100 of 100 records of the copy. | No grant to that principal, or to one that an import restricts by host. |
 | The operator later created the documented ACLs. Those that equalled a grant were revoked with it, and copying stopped. | Once an operator's ACLs cover the pattern or the workers, a grant stays. |
 
-**What remains.** Such workers are still locked out until they have their ACLs: a broker does not tell a client its address, and other clients can share it.
+**What remains, and why.** Such workers are locked out until they have their ACLs. An authorizer decides by principal and source address alone, so every ACL that admits
+these workers admits each client with the same pair. A group description would reveal the workers' address, but not who else has it or will get it: a client on the same host, behind the same NAT, or in a later pod.
+A site where the workers own the address and one where they share it give equal answers to every request. A grant leaks the copy at the second, and omitting the import leaks it at both. Only the operator can tell them apart.
 `WorkerGrantsTest.keepsTheAccessOfUnauthenticatedWorkers` is expected to fail.
 
 **Cost and limits.** Five ACLs per imported topic pattern and one per group pattern, also for workers that are superusers, who look the same to themselves.

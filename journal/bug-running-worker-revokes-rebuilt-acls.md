@@ -1,7 +1,13 @@
-# A worker that outlives its cluster revokes the cluster's ACLs
+# A worker that outlived its cluster revoked the cluster's ACLs
 
-Open; no fix was attempted, and there is no test. **Found by** an independent test of ecf35cde, which covers only workers that start after the rebuild.
+**Found by** an independent test of ecf35cde, which covered only workers that start after the rebuild.
 
-**Symptom.** North's cluster returns empty while its worker runs. The other sites delete North's ACLs, and a denied principal reads 100 of 100 records of a copy.
+**Symptom.** North's cluster returned empty while its worker ran. The other sites deleted North's ACLs, and a denied principal read 100 of 100 records of a copy.
 
-**Cause, from reading.** The empty list is exported with the former catalog ID until `TopicLossDetector` ends the worker.
+**Cause.** The empty list was exported with the former catalog ID until `TopicLossDetector` ended the worker.
+
+**Fix.** A list counts only if the catalog topic still has that ID afterwards. Otherwise the ACLs are unreadable: none is exported, imported or revoked.
+
+**Test.** `TopicReconciliationIT.stopsWhenTheCatalogIsLost`
+
+**Cost.** With `sync-acls`, one topic description per cycle.

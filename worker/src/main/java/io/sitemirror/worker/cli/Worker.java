@@ -136,7 +136,8 @@ final class Worker {
                 catalog,
                 problems,
                 internalTopics,
-                offsetSyncs::createTranslator));
+                offsetSyncs::createTranslator,
+                catalogStore::storeRefillRelease));
         sink.deferCopyingWhile(checkpoints::isImportPending);
         sink.holdCopiesWhile(checkpoints::isRefillHeld);
         sink.throttleBacklogWhile(checkpoints::arePositionsBehind);

@@ -26,9 +26,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,7 @@ public final class CheckpointService implements AutoCloseable {
      * Starts without blocking.
      *
      * @param translatorFactory called once, on the service's thread
+     * @param onRefillReleased receives the name and topic ID of a recreated copy that may be filled
      */
     public static CheckpointService start(
             String site,
@@ -79,7 +82,8 @@ public final class CheckpointService implements AutoCloseable {
             ObservableValue<TopicCatalog> catalog,
             ProblemRegistry problems,
             InternalTopics internalTopics,
-            BiFunction<KafkaEventLoop, LogReader, OffsetTranslator> translatorFactory) {
+            BiFunction<KafkaEventLoop, LogReader, OffsetTranslator> translatorFactory,
+            BiConsumer<String, Uuid> onRefillReleased) {
         KafkaEventLoop eventLoop = clients.startEventLoop("checkpoints");
         KafkaEventLoop commitLoop = clients.startEventLoop("offset-commits");
         for (KafkaEventLoop loop : List.of(eventLoop, commitLoop)) {
@@ -98,6 +102,7 @@ public final class CheckpointService implements AutoCloseable {
                     translatorFactory.apply(eventLoop, logs),
                     problems);
             PositionMirror mirror = new PositionMirror(site, context, transport, membership, config, catalog);
+            mirror.refillGate.setReleaseListener(onRefillReleased);
             mirror.start();
             service.mirror = mirror;
             service.assignmentSubscription = membership

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
@@ -61,6 +62,7 @@ final class RefillGate {
     private final Scheduler scheduler;
     private final ProblemRegistry problems;
     private final Function<PositionsRequest, CompletableFuture<PositionsResponse>> queryOwners;
+    private BiConsumer<String, Uuid> releaseListener = (name, topicId) -> {};
     private long queryNanos;
     private boolean queryPending;
 
@@ -74,6 +76,10 @@ final class RefillGate {
         queryNanos = scheduler.getNanoTime();
     }
 
+    void setReleaseListener(BiConsumer<String, Uuid> listener) {
+        releaseListener = listener;
+    }
+
     /** Thread-safe, also for a catalog that this gate has not received yet. */
     boolean isHeld(RemoteTopic copy) {
         return !getReleasedId(copy).equals(copy.topicId());
@@ -84,7 +90,8 @@ final class RefillGate {
         long replacedMs = copy.history().replacedMs();
         boolean recentlyReplaced =
                 replacedMs > 0 && scheduler.getCurrentTimeMillis() - replacedMs < MAX_HOLD.toMillis();
-        return releasedIds.getOrDefault(copy.name(), recentlyReplaced ? Uuid.ZERO_UUID : copy.topicId());
+        Uuid releasedId = releasedIds.getOrDefault(copy.name(), recentlyReplaced ? Uuid.ZERO_UUID : copy.topicId());
+        return replacedMs == 0 && releasedId.equals(Uuid.ZERO_UUID) ? copy.topicId() : releasedId;
     }
 
     void applyCatalog(TopicCatalog catalog) {
@@ -100,7 +107,7 @@ final class RefillGate {
             }
         }
         for (RemoteTopic copy : catalog.remoteTopics().values()) {
-            releasedIds.putIfAbsent(copy.name(), getReleasedId(copy));
+            releasedIds.put(copy.name(), getReleasedId(copy));
             Hold hold = holds.get(copy.name());
             if (!isHeld(copy)) {
                 removeHold(copy.name());
@@ -146,6 +153,7 @@ final class RefillGate {
         Set<String> groups = hold.awaitedGroups;
         if (heldNanos >= (groups != null && groups.isEmpty() ? MIN_HOLD_NANOS : MAX_HOLD.toNanos())) {
             releasedIds.put(name, hold.topicId);
+            releaseListener.accept(name, hold.topicId);
             removeHold(name);
         } else if (heldNanos >= PROBLEM_DELAY_NANOS) {
             reportHold(name, groups);

@@ -15,7 +15,7 @@ record CopySettings(
     static CopySettings create(RemoteTopic topic, boolean paused, StartPosition start) {
         return new CopySettings(
                 topic,
-                paused,
+                paused || topic.aclsMissing(),
                 start,
                 topic.origin().getRetentionMs(),
                 CopyRetention.getTombstoneRetentionMs(topic.origin()));

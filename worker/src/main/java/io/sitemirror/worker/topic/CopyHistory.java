@@ -7,7 +7,7 @@ package io.sitemirror.worker.topic;
  * @param addedPartitionCount the number of last partitions whose origin logs are younger than the copy
  * @param createdMs the wall-clock time at which workers created the copy, or 0 if it is unknown
  * @param lateStart whether a rule has ever set a start other than {@code earliest}, so that the first records may be left out
- * @param replacedMs the wall-clock time at which this entry replaced that of a deleted copy, or 0
+ * @param replacedMs the wall-clock time at which this entry replaced that of a deleted copy; 0 if it replaced none, or its refill was released
  */
 public record CopyHistory(
         boolean newTopic, int addedPartitionCount, long createdMs, boolean lateStart, long replacedMs) {

@@ -12,6 +12,7 @@ import org.apache.kafka.common.Uuid;
  * @param maxMessageBytes the local topic's {@code max.message.bytes}
  * @param exported false if the origin deleted or excluded the topic, or is no longer configured
  * @param adoptedPrefixes what another replicator wrote, by partition index
+ * @param aclsMissing whether copying waits for the import of an ACL that restricts the origin
  */
 public record RemoteTopic(
         OriginTopic origin,
@@ -21,20 +22,35 @@ public record RemoteTopic(
         int maxMessageBytes,
         boolean exported,
         Map<Integer, AdoptedPrefix> adoptedPrefixes,
-        CopyHistory history) {
+        CopyHistory history,
+        boolean aclsMissing) {
     public RemoteTopic(
             OriginTopic origin, String name, Uuid topicId, int partitionCount, int maxMessageBytes, boolean exported) {
-        this(origin, name, topicId, partitionCount, maxMessageBytes, exported, Map.of(), CopyHistory.INITIAL);
+        this(origin, name, topicId, partitionCount, maxMessageBytes, exported, Map.of(), CopyHistory.INITIAL, false);
     }
 
     /** Returns this topic with {@code prefixes} as its adopted prefixes. */
     public RemoteTopic withAdoptedPrefixes(Map<Integer, AdoptedPrefix> prefixes) {
-        return new RemoteTopic(origin, name, topicId, partitionCount, maxMessageBytes, exported, prefixes, history);
+        return new RemoteTopic(
+                origin, name, topicId, partitionCount, maxMessageBytes, exported, prefixes, history, aclsMissing);
     }
 
     public RemoteTopic withHistory(CopyHistory newHistory) {
         return new RemoteTopic(
-                origin, name, topicId, partitionCount, maxMessageBytes, exported, adoptedPrefixes, newHistory);
+                origin,
+                name,
+                topicId,
+                partitionCount,
+                maxMessageBytes,
+                exported,
+                adoptedPrefixes,
+                newHistory,
+                aclsMissing);
+    }
+
+    public RemoteTopic withAclsMissing(boolean missing) {
+        return new RemoteTopic(
+                origin, name, topicId, partitionCount, maxMessageBytes, exported, adoptedPrefixes, history, missing);
     }
 
     /** Returns the number of first partitions, to which a rule's start position applies. */

@@ -123,6 +123,7 @@ class RefillGateTest extends CommitScenario {
         commitAndWait(east, 200);
         mesh.advanceSeconds(10);
         recreateCopy();
+        storeReleasesInCatalog();
         mesh.advanceSeconds(4);
         assertHeld(false);
         east.setEndOffset(ORIGIN, 1_000);
@@ -133,9 +134,17 @@ class RefillGateTest extends CommitScenario {
         restartWorkers(east);
         mesh.advanceSeconds(6);
 
-        KnownBug.expectFailure("copy-deleted-under-consumer", "copy is held", () -> assertHeld(false));
-        mesh.advanceSeconds(360);
         assertHeld(false);
+    }
+
+    private void storeReleasesInCatalog() {
+        east.workers.forEach(worker -> worker.mirror.refillGate.setReleaseListener((name, topicId) -> {
+            assertThat(topicId).isEqualTo(newCopy.topicId());
+            TopicCatalog catalog = east.catalog.get();
+            Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
+            copies.put(name, newCopy.withHistory(newCopy.history().withReplacementTime(0)));
+            east.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
+        }));
     }
 
     private void runConsumerAndRecreateCopy() {

@@ -21,6 +21,7 @@ import io.sitemirror.worker.testing.ForwardingLogReader;
 import io.sitemirror.worker.testing.SimulatedLog.Health;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -325,6 +326,23 @@ class SinkTaskTest extends SinkScenario {
         return fixture.getLog(0).getBatches(0, 100).stream()
                 .filter(batch -> !batch.isMarker())
                 .toList();
+    }
+
+    @Test
+    void copyStaysEmptyWhileItsAclsAreMissing() {
+        TopicCatalog catalog = fixture.catalog.get();
+        RemoteTopic copy = catalog.remoteTopics().get(SinkFixture.COPY).withAclsMissing(true);
+        fixture.catalog.set(new TopicCatalog(true, Map.of(), Map.of(copy.name(), copy), Map.of()));
+        SinkTask task = fixture.startOwner().task();
+        fixture.appendToAllPartitions(5);
+        fixture.advanceMillis(5_000);
+        assertThat(task.getStatus())
+                .singleElement()
+                .extracting(FlowStatus::copiedRecords)
+                .isEqualTo(0L);
+
+        fixture.catalog.set(catalog);
+        copyRecords(5);
     }
 
     @Test

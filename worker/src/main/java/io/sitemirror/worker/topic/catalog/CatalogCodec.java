@@ -56,6 +56,7 @@ final class CatalogCodec {
                     .setPartitionCount(topic.partitionCount())
                     .setMaxMessageBytes(topic.maxMessageBytes())
                     .setExported(topic.exported())
+                    .setAclsMissing(topic.aclsMissing())
                     .setNewTopic(topic.history().newTopic())
                     .setAddedPartitionCount(topic.history().addedPartitionCount())
                     .setCreatedMs(topic.history().createdMs())
@@ -84,6 +85,8 @@ final class CatalogCodec {
                     .addAllSelections(filter.selections().stream()
                             .map(TopicSelection::toProto)
                             .toList());
+        } else if (entry instanceof CatalogEntry.RefillRelease release) {
+            message.getRefillReleaseBuilder().setName(release.name()).setTopicId(TopicIds.toProto(release.topicId()));
         } else if (entry instanceof KeptLimits kept) {
             message.getKeptLimitsBuilder()
                     .setName(kept.name())
@@ -127,6 +130,7 @@ final class CatalogCodec {
                         copy.getMaxMessageBytes(),
                         copy.getExported());
                 yield new Copy(entry.topic()
+                        .withAclsMissing(copy.getAclsMissing())
                         .withHistory(new CopyHistory(
                                 copy.getNewTopic(),
                                 copy.getAddedPartitionCount(),
@@ -157,6 +161,10 @@ final class CatalogCodec {
             case RETENTION_MARGIN -> new CatalogEntry.RetentionMargin(message.getRetentionMargin());
             case LISTED_SITE -> new CatalogEntry.ListedSite(message.getListedSite());
             case TOPIC_FILTER -> decodeFilter(message.getTopicFilter());
+            case REFILL_RELEASE ->
+                new CatalogEntry.RefillRelease(
+                        message.getRefillRelease().getName(),
+                        TopicIds.fromProto(message.getRefillRelease().getTopicId()));
             case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
         };
     }

@@ -167,6 +167,14 @@ public sealed interface CatalogEntry {
         }
     }
 
+    /** The incarnation {@code topicId} of a recreated copy no longer waits for the consumers of the deleted one. */
+    record RefillRelease(String name, Uuid topicId) implements CatalogEntry {
+        @Override
+        public String getKey() {
+            return VERSION_3_KEY_PREFIX + "refill/" + name;
+        }
+    }
+
     /** Follows the copies of the first topic list from another site. That list may be empty. */
     record ListedSite(String alias) implements CatalogEntry {
         @Override

@@ -17,7 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
 
-/** Blocking access to the catalog topic. Thread-safe. */
+/** Blocking access to the catalog topic, or another one in its format. Thread-safe. */
 public final class CatalogLog {
     public static final String TOPIC = TopicNames.INTERNAL_PREFIX + "catalog";
     static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
@@ -26,7 +26,10 @@ public final class CatalogLog {
 
     private final KafkaClients clients;
 
-    CatalogLog(KafkaClients clients) {
+    private final String topic;
+
+    CatalogLog(KafkaClients clients, String topic) {
+        this.topic = topic;
         this.clients = clients;
     }
 
@@ -73,9 +76,9 @@ public final class CatalogLog {
         }
     }
 
-    private static Future<RecordMetadata> sendRecord(
+    private Future<RecordMetadata> sendRecord(
             KafkaProducer<String, byte[]> producer, String key, byte @Nullable [] value) {
-        Future<RecordMetadata> result = producer.send(new ProducerRecord<>(TOPIC, PARTITION.partition(), key, value));
+        Future<RecordMetadata> result = producer.send(new ProducerRecord<>(topic, PARTITION.partition(), key, value));
         if (result.isDone()) {
             // Without metadata every further send would block for the timeout too.
             TopicAdmin.getResult(result);

@@ -88,7 +88,8 @@ public record CatalogState(Map<String, CatalogEntry> entries) {
         Map<String, String> excludedTopics = new HashMap<>();
         getEntries(Copy.class).stream()
                 .filter(Copy::isWritable)
-                .forEach(copy -> remoteTopics.put(copy.topic().name(), addAdoptedPrefixes(copy.topic())));
+                .forEach(copy ->
+                        remoteTopics.put(copy.topic().name(), addAdoptedPrefixes(applyRefillRelease(copy.topic()))));
         for (Local topic : getEntries(Local.class)) {
             if (!remoteTopics.containsKey(topic.name())) {
                 findExclusionReason(site, config, topic)
@@ -109,6 +110,12 @@ public record CatalogState(Map<String, CatalogEntry> entries) {
                 Collections.unmodifiableMap(exportedTopics),
                 Collections.unmodifiableMap(remoteTopics),
                 Collections.unmodifiableMap(excludedTopics));
+    }
+
+    private RemoteTopic applyRefillRelease(RemoteTopic topic) {
+        return contains(new CatalogEntry.RefillRelease(topic.name(), topic.topicId()))
+                ? topic.withHistory(topic.history().withReplacementTime(0))
+                : topic;
     }
 
     private RemoteTopic addAdoptedPrefixes(RemoteTopic topic) {

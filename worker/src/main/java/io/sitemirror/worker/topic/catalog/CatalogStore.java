@@ -77,6 +77,7 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
     private final TopicAdmin admin;
     private final TopicConsumers consumers;
     private final CatalogLog log;
+    private final AdoptionBackup adoptionBackup;
     private final ProblemRegistry problems;
     private volatile CatalogState state = CatalogState.EMPTY;
     private volatile Map<String, String> clusterIds = Map.of();
@@ -90,13 +91,15 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
             ObservableValue<MirrorConfig> config,
             KafkaClients clients,
             Admin admin,
+            InternalTopics internalTopics,
             ProblemRegistry problems) {
         this.site = site;
         this.config = config;
         this.admin = new TopicAdmin(admin, clients);
         this.problems = problems;
         consumers = new TopicConsumers(clients);
-        log = new CatalogLog(clients);
+        log = new CatalogLog(clients, CatalogLog.TOPIC);
+        adoptionBackup = new AdoptionBackup(clients, internalTopics);
     }
 
     /** Starts loading the catalog, and stores the alias and the shard count if this is the site's first start. */
@@ -107,7 +110,7 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
             Admin admin,
             InternalTopics internalTopics,
             ProblemRegistry problems) {
-        CatalogStore store = new CatalogStore(site, config, clients, admin, problems);
+        CatalogStore store = new CatalogStore(site, config, clients, admin, internalTopics, problems);
         Future<TopicDescription> topic = internalTopics.ensureTopic(CatalogLog.TOPIC, 1, TOPIC_CONFIGS);
         store.thread.start(() -> store.followTopic(TopicAdmin.getResult(topic).topicId()), store::reportFailure);
         return store;
@@ -157,6 +160,11 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
         }
     }
 
+    /** Lets workers that start later fill the incarnation {@code topicId} of a recreated copy at once. */
+    public void storeRefillRelease(String copyName, Uuid topicId) {
+        pendingEntries.add(new CatalogEntry.RefillRelease(copyName, topicId));
+    }
+
     @Override
     public void close() {
         thread.close();
@@ -174,6 +182,12 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
         if (!changedEntries.isEmpty() || !deletions.isEmpty()) {
             waitUntilPublished(log.appendEntries(changedEntries, deletions));
         }
+    }
+
+    /** Restores the adoptions of a deleted catalog, and backs up new ones. Only one thread may call this. */
+    public void synchronizeAdoptions() {
+        updateEntries(adoptionBackup.findLostAdoptions(state), List.of());
+        adoptionBackup.storeAdoptions(state);
     }
 
     private synchronized void waitUntilPublished(long offset) {

@@ -114,6 +114,7 @@ public final class ExportPublisher {
                     .setAclsUnfiltered(next.aclsUnfiltered())
                     .setAclsListed(next.aclsListed())
                     .setCatalogId(next.catalogId())
+                    .setAclsUnreadable(next.aclsUnreadable())
                     .build());
         }
 

@@ -67,7 +67,8 @@ public final class ExportReceiver implements ConnectionHandler {
                     update.getAclsListed(),
                     update.getAclsUnfiltered(),
                     new HashMap<>(recordSizes),
-                    update.getCatalogId()));
+                    update.getCatalogId(),
+                    update.getAclsUnreadable()));
         }
     }
 

@@ -16,6 +16,7 @@ import org.apache.kafka.common.acl.AclBinding;
  *     earlier release does, so that no denial may be revoked
  * @param recordSizes by name of a topic with a size limit, each partition's stored bytes per offset, or 0 if unknown
  * @param catalogId the ID of the site's catalog topic, which a rebuild changes; empty for an earlier release
+ * @param aclsUnreadable whether the site should export ACLs and may have some, but could not read them
  */
 public record SiteExports(
         Map<String, OriginTopic> topics,
@@ -23,7 +24,8 @@ public record SiteExports(
         boolean aclsListed,
         boolean aclsUnfiltered,
         Map<String, List<Long>> recordSizes,
-        String catalogId) {
+        String catalogId,
+        boolean aclsUnreadable) {
     public static final SiteExports EMPTY = new SiteExports(Map.of(), Set.of(), false);
 
     public SiteExports(Map<String, OriginTopic> topics, Set<AclBinding> acls, boolean aclsListed) {
@@ -36,7 +38,7 @@ public record SiteExports(
             boolean aclsListed,
             boolean aclsUnfiltered,
             Map<String, List<Long>> recordSizes) {
-        this(topics, acls, aclsListed, aclsUnfiltered, recordSizes, "");
+        this(topics, acls, aclsListed, aclsUnfiltered, recordSizes, "", false);
     }
 
     public List<Long> getRecordSizes(String name) {

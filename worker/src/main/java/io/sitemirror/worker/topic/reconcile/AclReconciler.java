@@ -1,7 +1,11 @@
 package io.sitemirror.worker.topic.reconcile;
 
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
+import io.sitemirror.worker.topic.catalog.CatalogLog;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,13 +15,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateAclsResult;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.SecurityDisabledException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 
 /**
  * Imports the other sites' read ACLs. The catalog marks each imported ACL, which is never exported and is deleted when
@@ -31,6 +42,17 @@ final class AclReconciler {
     private static final Comparator<AclBinding> BY_RESOURCE =
             Comparator.comparing(acl -> acl.pattern().name());
 
+    /**
+     * The result of one cycle.
+     *
+     * @param exportedAcls the local site's ACLs, if they were read
+     * @param unreadable whether the local site may have ACLs that were not read
+     * @param lacksAcls whether an origin's copy could be read by a principal that the origin refuses
+     */
+    record Result(Optional<Set<AclBinding>> exportedAcls, boolean unreadable, Predicate<OriginTopic> lacksAcls) {
+        static final Result DISABLED = new Result(Optional.empty(), false, origin -> false);
+    }
+
     private final ReconcilerContext context;
     private final Admin admin;
     private final WorkerGrants workerGrants;
@@ -41,18 +63,22 @@ final class AclReconciler {
         workerGrants = new WorkerGrants(context.site(), context.admin()::findPrincipal);
     }
 
-    /** Runs one cycle, and returns the ACLs that the local site exports unless they cannot be read. */
-    Optional<Set<AclBinding>> reconcileAcls(Map<String, SiteExports> exports) {
-        Set<AclBinding> existingAcls = new HashSet<>();
-        if (!runRequest(
-                "Describe",
-                () -> existingAcls.addAll(TopicAdmin.getResult(
-                        admin.describeAcls(AclBindingFilter.ANY).values())))) {
-            return Optional.empty();
-        }
+    Result reconcileAcls(Map<String, SiteExports> exports) {
         Map<AclBinding, ImportedAcl> importedAcls = context.store().getState().getEntries(ImportedAcl.class).stream()
                 .collect(Collectors.toMap(ImportedAcl::binding, entry -> entry));
         Map<AclBinding, ImportedAcl> expectedAcls = findExpectedAcls(exports, importedAcls);
+        Set<AclBinding> existingAcls;
+        try {
+            existingAcls = new HashSet<>(TopicAdmin.getResult(
+                    admin.describeAcls(AclBindingFilter.ANY).values()));
+        } catch (ApiException e) {
+            reportFailure("Describe", e);
+            return createUnlistedResult(
+                    exports, expectedAcls.keySet(), importedAcls.keySet(), !(e instanceof SecurityDisabledException));
+        }
+        if (!isCatalogCurrent()) {
+            return createUnlistedResult(exports, expectedAcls.keySet(), importedAcls.keySet(), true);
+        }
 
         expectedAcls.keySet().removeIf(acl -> existingAcls.contains(acl) && !importedAcls.containsKey(acl));
         List<AclBinding> operatorAcls = existingAcls.stream()
@@ -81,18 +107,87 @@ final class AclReconciler {
                         revokedAcls.stream()
                                 .filter(entry -> !existingAcls.contains(entry.binding()))
                                 .toList());
-        runRequest(
-                "Alter",
-                () -> applyChanges(
-                        ownGrants,
-                        expectedAcls.keySet().stream()
-                                .filter(acl -> !existingAcls.contains(acl))
-                                .toList(),
-                        revokedAcls.stream()
-                                .map(ImportedAcl::binding)
-                                .filter(existingAcls::contains)
-                                .toList()));
-        return Optional.of(operatorAcls.stream().filter(AclMapping::isExported).collect(Collectors.toSet()));
+        Set<AclBinding> missingAcls = new HashSet<>(expectedAcls.keySet());
+        missingAcls.removeAll(existingAcls);
+        try {
+            applyChanges(
+                    ownGrants,
+                    missingAcls,
+                    revokedAcls.stream()
+                            .map(ImportedAcl::binding)
+                            .filter(existingAcls::contains)
+                            .toList());
+        } catch (ApiException e) {
+            reportFailure("Alter", e);
+        }
+        Predicate<String> lacksDenial = createTopicMatcher(missingAcls.stream().filter(AclReconciler::isDenial));
+        // A cluster can allow everyone to read a topic without ACLs.
+        Predicate<String> lacksFirstAcl = createTopicMatcher(missingAcls.stream())
+                .and(createTopicMatcher(Stream.concat(existingAcls.stream(), expectedAcls.keySet().stream())
+                                .filter(acl -> !missingAcls.contains(acl)))
+                        .negate());
+        return new Result(
+                Optional.of(operatorAcls.stream().filter(AclMapping::isExported).collect(Collectors.toSet())),
+                false,
+                origin -> hasUnknownAcls(origin, exports)
+                        ? wasLackingAcls(origin, exports)
+                        : lacksDenial.or(lacksFirstAcl).test(getCopyName(origin)));
+    }
+
+    /** Without the local ACLs, an existing copy continues unless its origin has a denial that was never imported. */
+    private Result createUnlistedResult(
+            Map<String, SiteExports> exports,
+            Set<AclBinding> expectedAcls,
+            Set<AclBinding> importedAcls,
+            boolean unreadable) {
+        Predicate<String> hasAcl = createTopicMatcher(expectedAcls.stream());
+        Predicate<String> hasNewDenial =
+                createTopicMatcher(expectedAcls.stream().filter(acl -> isDenial(acl) && !importedAcls.contains(acl)));
+        return new Result(
+                Optional.empty(),
+                unreadable,
+                origin -> wasLackingAcls(origin, exports)
+                        || (hasCopy(origin) ? hasNewDenial : hasAcl).test(getCopyName(origin)));
+    }
+
+    private static boolean hasUnknownAcls(OriginTopic origin, Map<String, SiteExports> exports) {
+        SiteExports originExports = exports.get(origin.site());
+        return originExports == null || originExports.aclsUnreadable();
+    }
+
+    /** Returns the stored decision. No new copy is created while its origin cannot read its ACLs. */
+    private boolean wasLackingAcls(OriginTopic origin, Map<String, SiteExports> exports) {
+        Copy stored = context.store().getState().getCopy(getCopyName(origin));
+        return (stored != null && stored.topic().aclsMissing())
+                || (!hasCopy(origin)
+                        && exports.getOrDefault(origin.site(), SiteExports.EMPTY)
+                                .aclsUnreadable());
+    }
+
+    private boolean hasCopy(OriginTopic origin) {
+        return context.store().getCatalog().get().remoteTopics().containsKey(getCopyName(origin));
+    }
+
+    private static String getCopyName(OriginTopic origin) {
+        return OriginPartition.getRemoteTopicName(origin.site(), origin.name());
+    }
+
+    private static Predicate<String> createTopicMatcher(Stream<AclBinding> acls) {
+        Set<ResourcePattern> patterns = acls.map(AclBinding::pattern).collect(Collectors.toSet());
+        return name -> !patterns.isEmpty()
+                && WorkerGrants.isCovered(new ResourcePattern(ResourceType.TOPIC, name, PatternType.LITERAL), patterns);
+    }
+
+    /** A rebuilt cluster answers at the same address, and its empty list must not be exported under the former catalog ID. */
+    private boolean isCatalogCurrent() {
+        try {
+            return TopicAdmin.getResult(context.admin().describeTopic(CatalogLog.TOPIC))
+                    .topicId()
+                    .toString()
+                    .equals(context.store().getCatalogId());
+        } catch (UnknownTopicOrPartitionException e) {
+            return false;
+        }
     }
 
     private Map<AclBinding, ImportedAcl> findExpectedAcls(
@@ -135,8 +230,8 @@ final class AclReconciler {
         return !listedId.isEmpty() && !currentId.isEmpty() && !listedId.equals(currentId);
     }
 
-    /** Creates {@code ownGrants} first, and then applies all changes that restrict access before any that extends it. */
-    private void applyChanges(Set<AclBinding> ownGrants, List<AclBinding> missingAcls, List<AclBinding> deletions) {
+    /** Creates {@code ownGrants} first, and then applies all changes that restrict access before any that extends it. Removes each created ACL from {@code missingAcls}. */
+    private void applyChanges(Set<AclBinding> ownGrants, Set<AclBinding> missingAcls, List<AclBinding> deletions) {
         List<AclBinding> missingOwnGrants = missingAcls.stream()
                 .filter(ownGrants::contains)
                 .sorted(BY_RESOURCE)
@@ -144,22 +239,34 @@ final class AclReconciler {
         for (int start = 0; start < missingOwnGrants.size(); start += MAX_CHANGES_PER_CYCLE) {
             sendChanges(
                     missingOwnGrants.subList(start, Math.min(missingOwnGrants.size(), start + MAX_CHANGES_PER_CYCLE)),
-                    List.of());
+                    List.of(),
+                    missingAcls);
         }
         List<AclBinding> creations =
                 missingAcls.stream().filter(acl -> !ownGrants.contains(acl)).toList();
         List<AclBinding> createdDenials = selectBatch(creations, AclPermissionType.DENY);
         List<AclBinding> deletedGrants = selectBatch(deletions, AclPermissionType.ALLOW);
-        sendChanges(createdDenials, deletedGrants);
+        sendChanges(createdDenials, deletedGrants, missingAcls);
         if (createdDenials.size() < MAX_CHANGES_PER_CYCLE && deletedGrants.size() < MAX_CHANGES_PER_CYCLE) {
             sendChanges(
-                    selectBatch(creations, AclPermissionType.ALLOW), selectBatch(deletions, AclPermissionType.DENY));
+                    selectBatch(creations, AclPermissionType.ALLOW),
+                    selectBatch(deletions, AclPermissionType.DENY),
+                    missingAcls);
         }
     }
 
-    private void sendChanges(List<AclBinding> creations, List<AclBinding> deletions) {
+    private void sendChanges(List<AclBinding> creations, List<AclBinding> deletions, Set<AclBinding> missingAcls) {
         if (!creations.isEmpty()) {
-            TopicAdmin.getResult(admin.createAcls(creations).all());
+            CreateAclsResult result = admin.createAcls(creations);
+            try {
+                TopicAdmin.getResult(result.all());
+            } finally {
+                result.values().forEach((acl, future) -> {
+                    if (future.isDone() && !future.isCompletedExceptionally()) {
+                        missingAcls.remove(acl);
+                    }
+                });
+            }
         }
         if (!deletions.isEmpty()) {
             TopicAdmin.getResult(admin.deleteAcls(
@@ -208,20 +315,14 @@ final class AclReconciler {
         return acl.entry().permissionType() == AclPermissionType.DENY;
     }
 
-    private boolean runRequest(String aclOperation, Runnable request) {
-        try {
-            request.run();
-            return true;
-        } catch (ApiException e) {
-            context.problems()
-                    .report(
-                            "acl_sync_failed",
-                            context.site(),
-                            aclOperation + " of the cluster's ACLs failed: "
-                                    + e.getClass().getSimpleName() + ".",
-                            "Configure an authorizer and grant the workers " + aclOperation
-                                    + " on the cluster, or turn off replication.sync-acls.");
-            return false;
-        }
+    private void reportFailure(String aclOperation, ApiException failure) {
+        context.problems()
+                .report(
+                        "acl_sync_failed",
+                        context.site(),
+                        aclOperation + " of the cluster's ACLs failed: "
+                                + failure.getClass().getSimpleName() + ".",
+                        "Configure an authorizer and grant the workers " + aclOperation
+                                + " on the cluster, or turn off replication.sync-acls.");
     }
 }

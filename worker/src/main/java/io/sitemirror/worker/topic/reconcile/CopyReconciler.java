@@ -15,12 +15,14 @@ import io.sitemirror.worker.topic.export.SiteExports;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
@@ -61,10 +63,13 @@ final class CopyReconciler {
     }
 
     /** Runs one cycle. The stored origin topics stand in for a site that is absent from {@code exports}. */
-    void reconcileCopies(Map<String, SiteExports> exports) {
+    void reconcileCopies(Map<String, SiteExports> exports, Predicate<OriginTopic> lacksAcls) {
+        context.store().synchronizeAdoptions();
         Map<String, ExpectedCopy> expectedCopies =
                 getExpectedCopies(context.store().getState(), exports);
-        Set<String> deferredNames = adoptCopies(expectedCopies);
+        Set<String> unprotectedNames = findUnprotectedCopies(expectedCopies, lacksAcls);
+        Set<String> deferredNames = new HashSet<>(adoptCopies(expectedCopies));
+        deferredNames.addAll(unprotectedNames);
         CatalogState state = context.store().getState();
         refusalNanos.values().removeIf(nanos -> System.nanoTime() - nanos > REINSPECTION_INTERVAL_NANOS);
         List<CatalogEntry> entries = new ArrayList<>();
@@ -94,11 +99,35 @@ final class CopyReconciler {
             }
         });
         entries.addAll(updateCopies(state, existingCopies, exports));
+        entries.replaceAll(entry -> entry instanceof Copy copy
+                        && unprotectedNames.contains(copy.topic().name())
+                ? new Copy(copy.topic().withAclsMissing(true))
+                : entry);
         exports.keySet().forEach(site -> entries.add(new CatalogEntry.ListedSite(site)));
         entries.add(histories.recordFilter(state, context.config().get(), System.currentTimeMillis()));
         histories.recordConfig(context.config().get(), context.nanoClock().getAsLong());
         storeEntries(entries);
         createInBatches(missingCopies);
+    }
+
+    /** Reports and returns the names of the copies that must wait for their ACLs. */
+    private Set<String> findUnprotectedCopies(
+            Map<String, ExpectedCopy> expectedCopies, Predicate<OriginTopic> lacksAcls) {
+        Set<String> names = new HashSet<>();
+        expectedCopies.forEach((name, expected) -> {
+            if (expected.exported() && lacksAcls.test(expected.origin())) {
+                names.add(name);
+                context.problems()
+                        .report(
+                                "copy_awaits_acls",
+                                name,
+                                "No record is copied to site " + context.site()
+                                        + ", because the ACLs that restrict the origin are not imported.",
+                                "Resolve acl_sync_failed at site " + context.site() + " or "
+                                        + expected.origin().site() + ", or turn off replication.sync-acls.");
+            }
+        });
+        return names;
     }
 
     /** Returns the names of the copies that must wait for another replicator. */

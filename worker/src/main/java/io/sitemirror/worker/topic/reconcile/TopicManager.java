@@ -145,7 +145,8 @@ public final class TopicManager implements AutoCloseable {
                         exports.aclsListed(),
                         exports.aclsUnfiltered(),
                         sizes,
-                        context.store().getCatalogId());
+                        context.store().getCatalogId(),
+                        exports.aclsUnreadable());
             });
         }
     }
@@ -182,14 +183,21 @@ public final class TopicManager implements AutoCloseable {
                 MIN_CYCLE_INTERVAL_MS, Math.min(MAX_CYCLE_INTERVAL_MS, partitionCount / LISTED_PARTITIONS_PER_MS));
         Map<String, SiteExports> exports = subscriptions.getExports();
         // ACLs come first, so that a topic is neither exported nor copied before its denials.
-        Optional<Set<AclBinding>> acls = context.config().get().replication().syncAcls()
+        AclReconciler.Result aclResult = context.config().get().replication().syncAcls()
                 ? aclReconciler.reconcileAcls(exports)
-                : Optional.empty();
+                : AclReconciler.Result.DISABLED;
+        Optional<Set<AclBinding>> acls = aclResult.exportedAcls();
         setLeaderExports(new SiteExports(
-                Map.of(), acls.orElse(Set.of()), acls.isPresent(), acls.isPresent(), recordSizes.getSizes()));
+                Map.of(),
+                acls.orElse(Set.of()),
+                acls.isPresent(),
+                acls.isPresent(),
+                recordSizes.getSizes(),
+                "",
+                aclResult.unreadable()));
         discovery.applyListing(listing);
         if (isLeader()) {
-            copyReconciler.reconcileCopies(exports);
+            copyReconciler.reconcileCopies(exports, aclResult.lacksAcls());
             recordSizes.refreshSizes(context.store().getCatalog().get().exportedTopics());
         }
     }

@@ -112,7 +112,7 @@ final class WorkerGrants {
     }
 
     /** Returns whether one of {@code patterns} matches every resource that {@code pattern} does. */
-    private static boolean isCovered(ResourcePattern pattern, Set<ResourcePattern> patterns) {
+    static boolean isCovered(ResourcePattern pattern, Set<ResourcePattern> patterns) {
         ResourceType type = pattern.resourceType();
         return patterns.contains(pattern)
                 || patterns.contains(new ResourcePattern(type, ResourcePattern.WILDCARD_RESOURCE, PatternType.LITERAL))

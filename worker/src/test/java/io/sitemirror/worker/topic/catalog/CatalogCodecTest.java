@@ -37,6 +37,7 @@ class CatalogCodecTest {
                 new CatalogEntry.CompactionSuspension("north.orders", 7),
                 new CatalogEntry.RetentionMargin("north.orders"),
                 new CatalogEntry.ListedSite("north"),
+                new CatalogEntry.RefillRelease("north.orders", new Uuid(3, 4)),
                 new CatalogEntry.TopicFilter(-3, 9, List.of()),
                 new CatalogEntry.TopicFilter(
                         -3,
@@ -55,6 +56,7 @@ class CatalogCodecTest {
                 CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true),
                 new CatalogEntry.Copy(CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true)
                         .topic()
+                        .withAclsMissing(true)
                         .withHistory(new CopyHistory(true, 2, 3, true, 4))),
                 new CatalogEntry.ImportedAcl("north", ACL, Set.of("east"), Map.of()),
                 new CatalogEntry.ImportedAcl("north", ACL, Set.of(), Map.of("north", "catalog-id")))) {
@@ -93,6 +95,7 @@ class CatalogCodecTest {
     private static void assertKeyPrefix(CatalogEntry entry) {
         boolean needsVersion3 = entry instanceof CatalogEntry.RetentionMargin
                 || entry instanceof CatalogEntry.ListedSite
+                || entry instanceof CatalogEntry.RefillRelease
                 || entry instanceof CatalogEntry.TopicFilter;
         boolean needsVersion2 = entry instanceof CatalogEntry.RequiredBatchSize
                 || entry instanceof CatalogEntry.CompactionSuspension

@@ -74,7 +74,7 @@ class ExportProtocolTest {
         SiteExports exports = createExports(0, 2);
 
         publishAndVerify(new SiteExports(
-                exports.topics(), exports.acls(), true, true, Map.of("topic-1", List.of(0L, 70L)), "catalog-id"));
+                exports.topics(), exports.acls(), true, true, Map.of("topic-1", List.of(0L, 70L)), "catalog-id", true));
         publishAndVerify(exports);
     }
 

@@ -98,14 +98,17 @@ final class ReconcilerFixture implements AutoCloseable {
                     Map<String, TopicLister.ListedTopic> listing = new HashMap<>(
                             new TopicLister(eventLoop).listTopics().join());
                     listing.keySet().removeAll(unlistedTopics);
+                    AclReconciler.Result acls = reconcileAcls();
+                    exportedAcls = acls.exportedAcls().orElseThrow();
                     discovery.applyListing(listing);
-                    copyReconciler.reconcileCopies(exports);
-                    exportedAcls = new AclReconciler(context, admin)
-                            .reconcileAcls(exports)
-                            .orElseThrow();
+                    copyReconciler.reconcileCopies(exports, acls.lacksAcls());
                     context.problems().finishCycle();
                     assertions.run();
                 });
+    }
+
+    AclReconciler.Result reconcileAcls() {
+        return new AclReconciler(context, admin).reconcileAcls(exports);
     }
 
     TopicCatalog getCatalog() {

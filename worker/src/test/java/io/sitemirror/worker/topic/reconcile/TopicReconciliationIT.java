@@ -12,12 +12,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.preflight.ClusterCheck;
 import io.sitemirror.worker.preflight.Findings;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.CopyInputs;
 import io.sitemirror.worker.topic.OriginTopic;
@@ -110,6 +112,45 @@ class TopicReconciliationIT {
         assertThat(waitForCopy("north.adopted", 4).topicId()).isEqualTo(topicId);
         harbor.runCyclesUntil(() -> assertThat(harbor.describeConfigs("north.adopted"))
                 .containsEntry("message.timestamp.type", "CreateTime"));
+    }
+
+    @Test
+    void restoresAnAdoptionThatTheCatalogHasLost() {
+        String copy = "north.migrated";
+        Uuid topicId = harbor.createTopic(copy, 1);
+        harbor.produceRecord(copy, "application", getOriginId("migrated"), 1);
+        CatalogEntry.Adoption adoption = new CatalogEntry.Adoption(
+                copy,
+                topicId,
+                Map.of(0, new AdoptedPrefix(1, new OriginPosition(getOriginId("migrated"), -1, 7), 5_000)));
+        harbor.store.updateEntries(List.of(adoption), List.of());
+        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getLocal("__sitemirror.adoptions"))
+                .isNotNull());
+        harbor.store.updateEntries(List.of(), List.of(adoption));
+
+        try (CatalogStore restarted = harbor.startStore("harbor", harbor.config)) {
+            assertThat(restarted.getIdentity()).succeedsWithin(TIMEOUT);
+            restarted.synchronizeAdoptions();
+            assertThat(restarted.getState().findAdoption(copy, topicId)).isEqualTo(adoption);
+        }
+        harbor.store.updateEntries(List.of(), List.of(adoption));
+        exportTopic("migrated", 1, Map.of());
+        assertThat(waitForCopy(copy, 1).adoptedPrefixes()).isEqualTo(adoption.prefixes());
+    }
+
+    @Test
+    void storedRefillReleaseAppliesOnlyToItsIncarnation() {
+        String copy = "north.refilled";
+        exportTopic("refilled", 1, Map.of());
+        for (int deletionCount = 0; deletionCount < 2; deletionCount++) {
+            Uuid formerId = waitForCopy(copy, 1).topicId();
+            harbor.deleteTopic(copy);
+            harbor.runCyclesUntil(() -> assertThat(getCopy(copy).topicId()).isNotEqualTo(formerId));
+            assertThat(getCopy(copy).history().replacedMs()).isPositive();
+            harbor.store.storeRefillRelease(copy, getCopy(copy).topicId());
+            harbor.runCyclesUntil(
+                    () -> assertThat(getCopy(copy).history().replacedMs()).isZero());
+        }
     }
 
     @Test
@@ -624,7 +665,7 @@ class TopicReconciliationIT {
     }
 
     private void exportAcls(String catalogId, AclBinding... acls) {
-        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(acls), true, true, Map.of(), catalogId));
+        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(acls), true, true, Map.of(), catalogId, false));
     }
 
     @Test
@@ -678,15 +719,50 @@ class TopicReconciliationIT {
                 waitForCopy("north." + name, 1);
             }
 
-            expectFailure(
-                    "check-omits-acl-sync-permission",
-                    "north.unprotected",
-                    () -> assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.unprotected"));
+            assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.unprotected");
+            waitForProblem("north.unprotected", "copy_awaits_acls");
         } finally {
             harbor.exports.put("north", new SiteExports(topics, Set.of(), true));
         }
         harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
                 .noneMatch(entry -> entry.binding().pattern().name().contains("unprotected")));
+        assertThat(waitForCopy("north.unprotected", 1).aclsMissing()).isFalse();
+    }
+
+    @Test
+    void pausesACopyWhoseNewDenialTheClusterRejects() {
+        Map<String, OriginTopic> topics = exportTopic("restricted-later", 1, Map.of());
+        waitForCopy("north.restricted-later", 1);
+        AclBinding rejectedDenial = new AclBinding(
+                new ResourcePattern(TOPIC, "restricted-", PatternType.PREFIXED),
+                new AccessControlEntry("principal-without-type", "*", AclOperation.READ, DENY));
+        harbor.exports.put("north", new SiteExports(topics, Set.of(rejectedDenial), true));
+        harbor.runCyclesUntil(() -> {});
+        assertThat(getCopy("north.restricted-later").aclsMissing()).isTrue();
+
+        harbor.exports.remove("north");
+        harbor.replaceLeader();
+        harbor.runCyclesUntil(() -> {});
+        assertThat(getCopy("north.restricted-later").aclsMissing()).isTrue();
+
+        harbor.exports.put("north", new SiteExports(topics, Set.of(), true));
+        harbor.runCyclesUntil(() ->
+                assertThat(getCopy("north.restricted-later").aclsMissing()).isFalse());
+    }
+
+    @Test
+    void createsNoCopyWhileItsOriginCannotReadItsAcls() {
+        Map<String, OriginTopic> topics = new HashMap<>(exportTopic("before-failure", 1, Map.of()));
+        waitForCopy("north.before-failure", 1);
+        topics.put(
+                "after-failure", new OriginTopic("north", "after-failure", getOriginId("after-failure"), 1, Map.of()));
+        harbor.exports.put("north", new SiteExports(topics, Set.of(), false, false, Map.of(), "", true));
+        harbor.runCyclesUntil(() -> {});
+        assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.after-failure");
+        assertThat(getCopy("north.before-failure").aclsMissing()).isFalse();
+
+        harbor.exports.put("north", new SiteExports(topics, Set.of(), true));
+        waitForCopy("north.after-failure", 1);
     }
 
     @Test
@@ -816,6 +892,13 @@ class TopicReconciliationIT {
                 .succeedsWithin(TIMEOUT)
                 .asString()
                 .contains("was rebuilt");
+        assertThat(harbor.reconcileAcls().exportedAcls())
+                .as("ACLs of a cluster without the catalog")
+                .isEmpty();
+        harbor.createTopic(CatalogLog.TOPIC, 1);
+        assertThat(harbor.reconcileAcls().exportedAcls())
+                .as("ACLs of a cluster with another catalog")
+                .isEmpty();
     }
 
     private Map<String, OriginTopic> exportTopic(String name, int partitionCount, Map<String, String> configs) {
