@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
@@ -70,9 +71,21 @@ final class GroupInspector {
                 summary.putMirroredTopics(targetName, partitionCount);
             } else if (subscription.isReadHere(position.partition.topic()) && hasUnreadRecords(position, summary)) {
                 unfinishedTopics.add(targetName);
+                addFinalCopyEnd(position.partition, targetName, summary);
             }
         }
         return summary.addAllUnfinishedDeletedTopics(unfinishedTopics).build();
+    }
+
+    private void addFinalCopyEnd(TopicPartition partition, String targetName, GroupSummary.Builder summary) {
+        logs.convertCopyEnd(partition)
+                .ifPresentOrElse(
+                        end -> summary.addFinalCopyEndsBuilder()
+                                .setTopic(targetName)
+                                .setPartition(partition.partition())
+                                .setTopicId(TopicIds.toProto(end.position().topicId()))
+                                .setOffset(end.position().offset()),
+                        () -> summary.setLookupPending(true));
     }
 
     /** Returns the seeded topics that members at this site have discovered without subscribing to them. */
@@ -151,10 +164,13 @@ final class GroupInspector {
                 }
                 continue;
             }
+            boolean deletedAtOrigin =
+                    position.partition.partition() >= topics.getOriginPartitionCount(position.partition.topic());
+            if (deletedAtOrigin && scope.includesPartition(position.partition) && !scope.isOrigin(position.partition)) {
+                addFinalCopyEnd(position.partition, position.partition.topic(), summary);
+            }
             // The rest of a deleted topic is as absent as a topic that was never copied.
-            TranslationState state = position.getTranslationState() == TranslationState.CLAMPED
-                            && position.partition.partition()
-                                    >= topics.getOriginPartitionCount(position.partition.topic())
+            TranslationState state = position.getTranslationState() == TranslationState.CLAMPED && deletedAtOrigin
                     ? TranslationState.NO_PARTITION
                     : position.getTranslationState();
             summary.putPositionCounts(state.name(), summary.getPositionCountsOrDefault(state.name(), 0) + 1);

@@ -36,7 +36,7 @@ record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
                         : convertOffset(partition, offset).map(start -> !Objects.equals(start.gaps(), end.gaps())));
     }
 
-    private Optional<ConvertedCommit> convertCopyEnd(TopicPartition partition) {
+    Optional<ConvertedCommit> convertCopyEnd(TopicPartition partition) {
         // A position after all epochs is clamped to the known end without a lookup.
         return Optional.ofNullable(scope.topics().get(partition.topic()))
                 .flatMap(topic -> convertPosition(

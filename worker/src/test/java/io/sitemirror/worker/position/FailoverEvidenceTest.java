@@ -56,6 +56,31 @@ class FailoverEvidenceTest extends PositionScenario {
         assertThat(runFailover(harbor, null).state()).isEqualTo(State.READY);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000, 400, WOULD_SKIP", "1000, 500, WOULD_SKIP", "500, 500, READY", "500, 1000, READY"})
+    void targetNeedsAllUnreadRecordsOfTheSourcesCopyOfADeletedTopic(
+            long sourceEndOffset, long targetEndOffset, State expected) {
+        east.setEndOffset(ORIGIN, sourceEndOffset);
+        harbor.setEndOffset(ORIGIN, targetEndOffset);
+        runReader(east, 400);
+        deleteOrigin(north, "orders");
+
+        assertThat(runFailover(harbor, null).state()).isEqualTo(expected);
+    }
+
+    @Test
+    void waitsUntilTheTargetKnowsThatAnUnfinishedTopicIsDeleted() {
+        runReader(east, 400);
+        TopicCatalog catalog = harbor.catalog.get();
+        deleteOrigin(north, "orders");
+        harbor.catalog.set(catalog);
+        assertThat(runFailover(harbor, "east").state()).isEqualTo(State.CHECKPOINT_PENDING);
+
+        mesh.isolateSite(north);
+        mesh.advanceSeconds(20);
+        assertThat(runFailover(harbor, "east").state()).isEqualTo(State.READY);
+    }
+
     @Test
     void doesNotWaitForRecordsThatWereDeletedBeforeTheyWereCopied() {
         harbor.setEndOffset(ORIGIN, 500);

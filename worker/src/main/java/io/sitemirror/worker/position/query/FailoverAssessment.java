@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +58,25 @@ public record FailoverAssessment(
         List<GroupSummary> remotes = summaries.stream()
                 .filter(summary -> isSource(summary.getSite()))
                 .toList();
-        List<String> unfinishedTopics = mergeTopics(remotes, GroupSummary::getUnfinishedDeletedTopicsList).stream()
-                .filter(reported::containsFirstMissingPartitions)
+        List<GroupSummary.CopyEnd> sourceEnds = remotes.stream()
+                .flatMap(remote -> remote.getFinalCopyEndsList().stream())
                 .toList();
+        Map<TopicPartition, GroupSummary.CopyEnd> targetEnds = reported.getFinalCopyEndsList().stream()
+                .collect(Collectors.toMap(FailoverAssessment::getPartition, Function.identity()));
+        List<String> unfinishedTopics = mergeTopics(remotes, GroupSummary::getUnfinishedDeletedTopicsList).stream()
+                .filter(topic -> reported.containsFirstMissingPartitions(topic)
+                        || sourceEnds.stream()
+                                .anyMatch(end -> end.getTopic().equals(topic)
+                                        && mayEndBefore(targetEnds.get(getPartition(end)), end)))
+                .toList();
+        // The target reports the end of its copy once the origin has told it of the deletion.
+        boolean endPending = sourceEnds.stream()
+                .anyMatch(end -> !targetEnds.containsKey(getPartition(end))
+                        && !unfinishedTopics.contains(end.getTopic())
+                        && isReachable(findOrigin(end.getTopic()))
+                        && summaries.stream()
+                                .noneMatch(summary ->
+                                        summary.getMirroredTopicsOrDefault(end.getTopic(), 0) > end.getPartition()));
         GroupSummary local = removeDeletedTopics(reported, summaries)
                 .addAllUnfinishedDeletedTopics(unfinishedTopics)
                 .addAllTopicsOutsideTopology(mergeTopics(remotes, GroupSummary::getTopologyTopicsList).stream()
@@ -67,6 +84,7 @@ public record FailoverAssessment(
                                         .contains(topic)
                                 && !reported.getTopicsOutsideTopologyList().contains(topic))
                         .toList())
+                .setLookupPending(reported.getLookupPending() || endPending)
                 .clearRaisedUnreadTopics()
                 .addAllRaisedUnreadTopics(removeUnmatchedTopics(reported, summaries))
                 .setRewoundRecordCount(reported.getRewoundRecordCount() - countEmptyRewoundOffsets(reported, remotes))
@@ -109,6 +127,15 @@ public record FailoverAssessment(
                 List.copyOf(local.getRaisedUnreadTopicsList()),
                 List.copyOf(local.getTopicsOutsideTopologyList()),
                 List.copyOf(local.getConflictSitesList()));
+    }
+
+    private static TopicPartition getPartition(GroupSummary.CopyEnd end) {
+        return new TopicPartition(end.getTopic(), end.getPartition());
+    }
+
+    /** Offsets of different incarnations of a topic are not comparable. */
+    private static boolean mayEndBefore(GroupSummary.@Nullable CopyEnd end, GroupSummary.CopyEnd other) {
+        return end != null && (!end.getTopicId().equals(other.getTopicId()) || end.getOffset() < other.getOffset());
     }
 
     /** Returns the raised unread topics that no member has discovered. A site of an earlier release does not tell. */
