@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A null result means "not known yet": the translator loads what it lacks, then calls the change listener.
  */
 public interface OffsetTranslator {
+    /** The {@code groupOffset} of a group that has reached no local offset, and may need the records from the log start on. */
+    long NOTHING_REACHED = -2;
+
     /** Receives the partitions whose null or clamped results may have changed. */
     @FunctionalInterface
     interface ChangeListener {
@@ -79,7 +82,7 @@ public interface OffsetTranslator {
      * Like {@link #toLocal(TopicPartition, OriginPosition, List)}, but also passes no record from {@code groupOffset} on that
      * the origin may have lost without the committing site's knowledge.
      *
-     * @param groupOffset the local offset that the group is known to have reached, or -1
+     * @param groupOffset the local offset that the group is known to have reached, {@link #NOTHING_REACHED}, or -1
      */
     default @Nullable LocalPosition toLocal(
             TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {

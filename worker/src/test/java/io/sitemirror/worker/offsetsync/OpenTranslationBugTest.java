@@ -49,22 +49,6 @@ class OpenTranslationBugTest extends SyncScenario {
         expectOffset("unseen-lost-tail", translateCommit(COPY, commit).offset(), 5, 11);
     }
 
-    /** The group has no offset in the copy. */
-    @Test
-    void groupAtTheOriginPassesNoLostTailThatItNeverRead() {
-        produceRecords(110);
-        origin.truncate(104);
-        produceRecords(10);
-        recorder.recordStart(createPosition(104));
-        for (long offset = 104; offset < 114; offset++) {
-            site.copyRecord(recorder, new OriginHeader(origin.getTopicId(), 1, offset));
-        }
-
-        ConvertedCommit commit = convertCommitAfter(ORIGIN, 112, 1, createOriginCommit(102));
-
-        expectOffset("unseen-lost-tail", translateCommit(COPY, commit).offset(), 5, 19);
-    }
-
     @Test
     void commitInATailThatWasWrittenAndReplacedBetweenTwoSamplesPassesNoReplacement() {
         sink.epochMonitor.start(site.catalog);

@@ -9,6 +9,7 @@ import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +24,27 @@ class UnreportedLostTailTest extends SyncScenario {
         copyNextEpoch(104, 114);
 
         assertThat(watchTranslation(112, null, groupOffset)).hasValue(new LocalPosition(expectedOffset, kind));
+    }
+
+    @Test
+    void firstTranslationOfACommitAtTheOriginPassesNoLostTail() {
+        recorder.recordStart(createPosition(104));
+        copyNextEpoch(104, 114);
+
+        assertThat(watchTranslation(112, null, OffsetTranslator.NOTHING_REACHED))
+                .hasValue(new LocalPosition(5, Kind.BEFORE_GAP));
+    }
+
+    @Test
+    void firstTranslationOfACommitAtTheOriginPassesNoTopicThatARestoreHasUndone() {
+        Uuid undoneTopicId = new Uuid(7, 7);
+        recorder.recordStart(new OriginPosition(undoneTopicId, -1, 0));
+        site.copyRecord(recorder, new OriginHeader(undoneTopicId, 0, 0));
+        recorder.recordStart(createPosition(110));
+        copyNextEpoch(110, 114);
+
+        assertThat(watchTranslation(112, null, OffsetTranslator.NOTHING_REACHED))
+                .hasValue(new LocalPosition(11, Kind.BEFORE_GAP));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync.search;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
 import io.sitemirror.worker.offsetsync.map.Segment;
@@ -64,14 +65,15 @@ public final class GapSearch {
 
     /**
      * Like {@link #limitTranslation}, for a commit at the origin, which has no trace of its lost tails. A group has not read
-     * their records from {@code groupOffset} on. Without that offset, it counts as having started after them.
+     * their records from {@code groupOffset} on. With -1, it counts as having started after them.
      */
     public static @Nullable LocalPosition limitOriginTranslation(
             CopySearch search, LocalPosition translation, OriginPosition position, long groupOffset) {
-        if (groupOffset < 0 || translation.offset() <= groupOffset) {
+        if ((groupOffset < 0 && groupOffset != OffsetTranslator.NOTHING_REACHED)
+                || translation.offset() <= groupOffset) {
             return translation;
         }
-        GapSearch gapSearch = new GapSearch(search, groupOffset);
+        GapSearch gapSearch = new GapSearch(search, Math.max(0, groupOffset));
         int segmentCount = gapSearch.countSegmentsToSearch(position);
         // Another topic between two segments of this one was lost in a restore, like a tail.
         boolean topicStarted = false;

@@ -108,12 +108,22 @@ final class TranslationSelector {
 
     @Nullable
     LocalPosition findLocalPosition(PositionState position, Checkpoint checkpoint) {
-        boolean isSeed = checkpoint.version().kind() == CheckpointVersion.Kind.SEED;
         return offsets.toLocal(
                 position.partition,
                 checkpoint.position(),
                 findUnreadGaps(position, checkpoint),
-                isSeed ? PositionState.NO_OFFSET : position.getReachedOffset());
+                getGroupOffset(position, checkpoint));
+    }
+
+    /** A first commit does not show the reset policy, so only {@code groups.latest} lets it pass records that the origin lost. */
+    private long getGroupOffset(PositionState position, Checkpoint checkpoint) {
+        if (checkpoint.version().kind() == CheckpointVersion.Kind.SEED) {
+            return PositionState.NO_OFFSET;
+        }
+        return position.getReachedOffset() == PositionState.NO_OFFSET
+                        && !state.getScope().startsAtLatest(position.group.name)
+                ? OffsetTranslator.NOTHING_REACHED
+                : position.getReachedOffset();
     }
 
     /** A copy's loss is in all of its later commits, even if the group has read those records at another site. */
