@@ -9,6 +9,15 @@ also counts while the group has no commit at the site (`memberThatDiedBeforeItsF
 
 **Test.** `CommitClassificationTest.coordinatorFailoverWithoutWorkersReplacesNoOffsetOfAMember`
 
-**What remains.** A group that runs at two sites at once during such a failover, and a live member whose group has not committed at its site yet. The log cannot tell that member
-from one that died before its first commit. It gets the group's furthest commit, so it skips nothing. `OpenPositionBugsTest` has that history.
+## A single broker's failure is no restart
+
+11 of 100,000 seeds still failed at fbf51744. The five that were traced had a group that ran at two sites, or had not committed yet, during one coordinator's failover without a worker.
+
+A site's restart gives every partition a new leader epoch. Each snapshot now stores the epoch of the state partition, and a successor that claims it in the same epoch presumes no restart.
+Test: `CommitClassificationTest.failoverOfOnlyTheCoordinatorReplacesNoOffsetOfAMemberThatHasNotCommitted`. None of the 11 seeds replaces a member's offset now.
+
+**Rejected on paper.** Waiting one commit interval for a sign of life adds 5 to 7 s to the checkpoint age after every real restart.
+
+**What remains.** The leaders of both partitions change while the shard has no worker, and a member survives. The log cannot tell it from one that died.
+It gets the group's furthest commit, so it skips nothing. `OpenPositionBugsTest` has that history.
 Dead members of a group that has not moved protect their offsets until their session expires.

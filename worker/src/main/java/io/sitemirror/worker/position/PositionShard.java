@@ -297,12 +297,17 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
 
     @Override
     public void onReplayed(int leaderEpoch) {
-        // The coordinator and the shard's owner were both replaced, as when a dark site returns. The coordinator then
-        // lists the members from before the outage for a session timeout, which must not delay the import.
+        // The coordinator, the state partition's leader and the shard's owner were all replaced, as when a dark site
+        // returns. The coordinator then lists the former members for a session timeout, which must not delay the
+        // import.
         if (progress.getTimeMs() != 0
                 && leaderEpoch != progress.getReadLeaderEpoch()
+                && !store.isLeaderUnchanged()
                 && scheduler.getNanoTime() > continuityDeadlineNanos) {
             restartDetected = true;
+            if (progress.getCheckpointsReturned()) {
+                state.recovery.recordRestart(progress.getReadLeaderEpoch());
+            }
             progress = progress.toBuilder()
                     .setRestartLeaderEpoch(leaderEpoch)
                     .setCheckpointsReturned(false)

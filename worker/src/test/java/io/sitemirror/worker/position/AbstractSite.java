@@ -7,6 +7,7 @@ import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.session.ShardContext;
+import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.Problem;
@@ -119,12 +120,13 @@ abstract class AbstractSite {
         workers.forEach(worker -> worker.process.kill());
     }
 
-    /** Kills the workers and restarts the coordinators. */
+    /** Kills the workers and restarts the coordinators and the leaders of the state topic. */
     void stopSite() {
         killWorkers();
         IntStream.range(0, shardCount)
-                .forEach(index -> cluster.getLog(new TopicPartition(GroupRecord.TOPIC, index))
-                        .electLeader());
+                .forEach(index -> List.of(GroupRecord.TOPIC, ShardId.STATE_TOPIC)
+                        .forEach(topic ->
+                                cluster.getLog(new TopicPartition(topic, index)).electLeader()));
     }
 
     /** Leaves the transactions prepared that have a marker which {@code filter} selects by transactional ID and partition. */

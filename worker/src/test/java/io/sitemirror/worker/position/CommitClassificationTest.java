@@ -164,6 +164,37 @@ class CommitClassificationTest extends CommitScenario {
         assertPositions(150, 150, 150);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failoverOfOnlyTheCoordinatorReplacesNoOffsetOfAMemberThatHasNotCommitted(boolean startsAtHarbor) {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(2);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(12);
+
+        east.killWorkers();
+        east.coordinator.getLog(GroupRecord.TOPIC, GROUP).electLeader();
+        commitAndWait(startsAtHarbor ? harbor : north, 110);
+        mesh.advanceSeconds(10);
+        east.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertPositions(startsAtHarbor ? 100 : 110, 100, 110);
+    }
+
+    @Test
+    void newGroupAtTheOriginPassesALostTailOnlyIfItStartsAtLatest() {
+        configureGroups("latest: [tailing]");
+        east.lostTailOffset = 50;
+
+        north.commitPosition("other", ORIGIN, 900);
+        north.commitPosition("tailing", ORIGIN, 900);
+        mesh.advanceSeconds(5);
+
+        assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(50);
+        assertThat(east.fetchPosition("tailing", ORIGIN)).isEqualTo(900);
+    }
+
     private void moveToEast() {
         commitAndWait(north, 110);
         commitAndWait(north, 120);

@@ -3,7 +3,6 @@ package io.sitemirror.worker.position;
 import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.kafka.group.GroupRecord;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -98,13 +97,12 @@ class OpenPositionBugsTest extends CommitScenario {
     }
 
     @Test
-    void coordinatorFailoverWithoutWorkersReplacesNoOffsetOfAMemberThatHasNotCommitted() {
+    void restartOfAllBrokersAndWorkersReplacesNoOffsetOfAMemberThatHasNotCommitted() {
         north.joinGroup(GROUP, List.of(ORIGIN));
         mesh.advanceSeconds(2);
         east.joinGroup(GROUP, List.of(ORIGIN));
         mesh.advanceSeconds(12);
-        east.killWorkers();
-        east.coordinator.getLog(GroupRecord.TOPIC, GROUP).electLeader();
+        east.stopSite();
         commitAndWait(north, 110);
         mesh.advanceSeconds(10);
 

@@ -52,7 +52,7 @@ final class SimulatedSite extends AbstractSite {
             long endOffset = endOffsets.get(origin);
             return originOffset > endOffset + foreignRecordCount + markerCount
                     ? null
-                    : new OriginPosition(TOPIC_ID, 0, Math.min(originOffset, endOffset));
+                    : new OriginPosition(TOPIC_ID, originLeaderEpoch, Math.min(originOffset, endOffset));
         }
 
         @Override
@@ -74,6 +74,18 @@ final class SimulatedSite extends AbstractSite {
                             + getShift(origin)
                             + (offset == endOffsets.get(origin) ? markerCount : 0),
                     offset < position.offset() ? LocalPosition.Kind.CLAMPED : LocalPosition.Kind.EXACT);
+        }
+
+        @Override
+        public @Nullable LocalPosition toLocal(
+                TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
+            long lostOffset = lostTailOffset + getShift(getOrigin(partition));
+            return lostTailOffset >= 0
+                            && groupOffset != -1
+                            && groupOffset <= lostOffset
+                            && position.offset() > lostTailOffset
+                    ? new LocalPosition(lostOffset, LocalPosition.Kind.BEFORE_GAP)
+                    : toLocal(partition, position);
         }
 
         @Override
@@ -131,6 +143,12 @@ final class SimulatedSite extends AbstractSite {
 
     /** The first origin offset that this site still holds of every partition. */
     long startOffset;
+
+    /** The origin offset of a record that every partition holds although its origin has lost it, or -1. */
+    long lostTailOffset = -1;
+
+    /** The origin leader epoch of the commits that this site converts. */
+    int originLeaderEpoch;
 
     /** The gaps that every copy has found after its commits. */
     List<OriginGap> copyGaps = List.of();

@@ -79,6 +79,7 @@ final class FencedPartition {
     private int nextSequence;
     private int attemptCount;
     private long revision;
+    private int leaderEpoch = -1;
     private long durableRevision;
     private long readOffset;
     private long progressNanos;
@@ -156,6 +157,11 @@ final class FencedPartition {
     @Nullable
     WriteDelay findDelay() {
         return isDurable() ? null : new WriteDelay(partition, progressNanos, failure);
+    }
+
+    /** Returns the leader epoch of this owner's last durable batch, or -1. */
+    int getLeaderEpoch() {
+        return leaderEpoch;
     }
 
     /** Appends the changes in their order, one batch at a time, until all are durable. */
@@ -263,6 +269,7 @@ final class FencedPartition {
     }
 
     private void confirmBatch(WriterHeader header, LogBatch batch) {
+        leaderEpoch = batch.leaderEpoch();
         progressNanos = session.getNanoTime();
         failure = null;
         backoff.reset();

@@ -25,7 +25,22 @@ final class StateRecords {
     /** The value repeats the producer IDs of the claim, which can expire or be deleted while no worker runs. */
     private static final ByteString PRODUCERS_KEY = ByteString.copyFrom(new byte[] {3, 2});
 
+    /** The value is the state partition's leader epoch before the last snapshot. */
+    private static final ByteString LEADER_EPOCH_KEY = ByteString.copyFrom(new byte[] {3, 3});
+
     private StateRecords() {}
+
+    static void putLeaderEpoch(FencedPartition partition) {
+        partition.putValue(LEADER_EPOCH_KEY, encodeLeaderEpoch(partition.getLeaderEpoch()));
+    }
+
+    static boolean hasLeaderEpoch(FencedPartition.Content content, int leaderEpoch) {
+        return encodeLeaderEpoch(leaderEpoch).equals(content.values().get(LEADER_EPOCH_KEY));
+    }
+
+    private static ByteString encodeLeaderEpoch(int leaderEpoch) {
+        return ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, leaderEpoch));
+    }
 
     static void putProducerIds(FencedPartition partition, Set<Long> producerIds) {
         ByteBuffer value = ByteBuffer.allocate(Long.BYTES * producerIds.size());

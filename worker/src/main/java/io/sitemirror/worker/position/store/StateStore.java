@@ -50,6 +50,7 @@ public final class StateStore {
     private long snapshotNanos;
     private long clampedRevision;
     private boolean legacyRecordsDeleted;
+    private boolean leaderUnchanged;
 
     /**
      * Creates a store.
@@ -104,6 +105,8 @@ public final class StateStore {
         StoredShardProgress snapshotProgress = progress.get();
         Runnable completionTask = state.takeStoreCompletionTask();
         StateCodec.drainChanges(state, snapshotProgress).forEach(record -> StateRecords.putRecord(partition, record));
+        // Before the progress, it would hide a restart from the successor of an owner that fails in between.
+        StateRecords.putLeaderEpoch(partition);
         partition.sendChanges();
         snapshotNanos = session.getNanoTime();
         clampedRevision = clampedStore.getRevision();
@@ -119,6 +122,11 @@ public final class StateStore {
     /** Returns the progress of the last snapshot that this owner has completed. */
     public StoredShardProgress getDurableProgress() {
         return durableProgress;
+    }
+
+    /** Returns whether one broker process has led the state partition from the loaded snapshot until the claim. */
+    public boolean isLeaderUnchanged() {
+        return leaderUnchanged;
     }
 
     @Nullable
@@ -146,6 +154,7 @@ public final class StateStore {
                     "Cannot decode " + session.getShard().getStatePartition() + ": " + e.getMessage(), e));
             return;
         }
+        leaderUnchanged = StateRecords.hasLeaderEpoch(content, partition.getLeaderEpoch());
         if (StateRecords.isLegacyState(content)) {
             StateRecords.copyLegacyRecords(content, partition);
         }
