@@ -29,8 +29,24 @@ The test is `ownRewindThatAnotherSiteContinuedSurvivesTheLossOfTheStatesTail`.
 
 **Tests.** `StateLossTest`; 13 of its 16 cases were seen to fail before.
 
-**What remains.** A consumer that commits at a restored site before the return continues from the restored offset, even if a lost rewind was below it.
-If a site's commits are compacted too and the group has moved on, the last one looks like an independent start, and is reported as a conflict.
-A restored origin keeps its own offset, and repeats what the group had left unread at the backup.
-A rewind to exactly the offset of the site's last translation is taken for that translation's source, and is lost (seed 30259). The site's log is the same as if it had started on that rewind.
-No fix of these four was attempted. `StateLossTest` has an expected failure for each.
+## Later fixes
+
+Each test is in `StateLossTest`, and failed before. The seeds are those of fbf51744.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| A rewind to exactly the site's last translation was taken for that translation's source, and was lost (seed 30259) | A version that knows the run which continued the translation cannot be its source | `rewindToTheOffsetOfAnEarlierTranslationSurvivesTheLossOfTheState` |
+| A reset after the first import, on a translation whose source was not found, was a false conflict (75196) | It is related to all runs, like one before the import | `resetIsNoConflictWhileTheFirstTranslationAfterTheLossOfTheStateIsPending` |
+| After any takeover, a stored checkpoint that retention had passed lowered a later translation to the log start (58847, 91031) | A raised result of an outdated checkpoint is ignored like an exact one | `takeoverDoesNotLowerATranslationToTheLogStartThatHasPassedItsStoredCheckpoint` |
+| A restored origin kept its own offset, and repeated what the group had left unread at the backup | It takes the returned position if that has the leader epoch of a commit from before the restart. The backup had begun that epoch, so the restart has ended it, and it is not reused. | `restoredOriginRegainsItsLaterCommit` |
+
+## What remains
+
+`StateLossTest` has an expected failure for each. No fix of these was built.
+
+| History | Result | Obstacle |
+|---|---|---|
+| A consumer commits at a restored site before the return, and a lost rewind was below it | The rewind is lost | A site has one checkpoint, so its commit replaces the last copies of its own rewind |
+| A site's commits are compacted too, and the group has moved on | A false conflict | The remaining commit equals an independent start. Taking it for an advance or a rewind would make such a consumer skip. |
+| A restored origin's lost commit has a later leader epoch than its restored one | The group repeats what it had left unread at the backup | The restored log reuses that epoch for other records |
+| A rewind to exactly the site's last translation, if no other site knew of the commit that followed it | The rewind is lost | All logs are the same as if the group had started on that rewind, and clocks of different sites are not comparable |

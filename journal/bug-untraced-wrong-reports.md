@@ -1,12 +1,14 @@
 # Wrong reports in further simulation seeds
 
-Partly open. **Found by** seeds 1,000 to 12,999 of the position simulation, in which `failover` never exited with 0 wrongly.
+Partly open. **Found by** seeds 1,000 to 12,999 of the position simulation, in which `failover` never exited with 0 wrongly. They were traced at fbf51744.
 
 | Report | Seeds | Cause |
 |---|---|---|
-| Too low an age | 3181; also the pinned seed 111 | [Open](bug-age-of-position-below-stalled-copy-end.md) |
-| Too low an age | 1385, 3454, 4866, 4904, 7213, 10571, 12593 | Not traced |
-| `conflict resolved` for an exact move | 5616, 11690 | Not traced |
+| Too low an age | 111, 1385, 3181, 7213, 10571 | [A position below a stalled copy's end](bug-age-of-position-below-stalled-copy-end.md) |
+| Too low an age | 12593 | [A stale leader epoch](bug-stale-epoch-after-restart.md) |
+| Too low an age | 3454 | Open: a checkpoint that waits for the end of local activity is stored only with the next snapshot. A takeover loses it, and its source is unreachable. |
+| `conflict resolved` for an exact move | 5616, 11690 | [Two first starts](bug-ambiguous-histories.md), and [compacted commits after a state loss](bug-lost-site-state.md) |
 | `checkpoint pending` until the timeout | 1447 | [Fixed](bug-start-id-oscillates.md) |
 
-**Tests.** The traced causes have scripted tests. For the others, seeds 3454 and 5616 are expected to fail in `PositionSimulationTest`; a change of the position code can change their histories.
+No fix of seed 3454 was built. Storing such checkpoints every 0.5 s would multiply the snapshots by 20 during mass moves, which already miss P5.
+`OpenTakeoverBugsTest.ageCoversADeferredCheckpointThatATakeoverHasLost` is expected to fail.

@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.testing.Seeds;
 import java.util.Map;
 import java.util.Set;
@@ -56,33 +55,6 @@ public class PositionSimulationTest {
     void failoverSeesARecentDeletionInAnUnreadTopic() {
         assertThat(new PositionSimulation(37_361).runEpisodes().violations).isEmpty();
         assertThat(new PositionSimulation(89_477).runEpisodes().violations).isEmpty();
-    }
-
-    @Test
-    void exactMoveSucceedsAndAgeIsAccurateInFurtherSeeds() {
-        Map.of(5_616L, Oracle.FAILOVER_COMPLETES, 3_454L, Oracle.REPORTED_AGE).forEach((seed, oracle) -> {
-            Set<Oracle> violations =
-                    new PositionSimulation(seed).runEpisodes().violations.keySet();
-            KnownBug.expectFailure(
-                    "untraced-wrong-reports",
-                    oracle.name(),
-                    () -> assertThat(violations).isEmpty());
-        });
-    }
-
-    @Test
-    void positionsAreCorrectInFurtherSeeds() {
-        Map.of(16_530L, Oracle.WITHIN_LOG, 75_196L, Oracle.NO_FALSE_CONFLICT, 93_401L, Oracle.REWIND_KEPT)
-                .forEach((seed, oracle) -> {
-                    Set<Oracle> violations = new PositionSimulation(seed)
-                            .runEpisodes()
-                            .violations
-                            .keySet();
-                    KnownBug.expectFailure(
-                            "rare-position-histories",
-                            oracle.name(),
-                            () -> assertThat(violations).isEmpty());
-                });
     }
 
     @Test

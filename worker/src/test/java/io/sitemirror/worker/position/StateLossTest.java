@@ -59,10 +59,7 @@ class StateLossTest extends CommitScenario {
     /** Its log may have other records at the lost offsets, so it keeps the restored commit. */
     @Test
     void restoredOriginLowersNoCopyUntilItsGroupCommits() {
-        Backup backup = commitAndBackUp(north, 200);
-        commitAndWait(north, 900);
-
-        restoreBackup(backup);
+        restoreOriginFromEarlierLeaderEpoch();
         assertPositions(200, 900, 900);
 
         commitAndWait(north, 210);
@@ -319,10 +316,77 @@ class StateLossTest extends CommitScenario {
 
         restoreBackup(backup);
 
+        assertPositions(900, 900, 900);
+    }
+
+    @Test
+    void restoredOriginRegainsItsCommitOfALaterLeaderEpoch() {
+        restoreOriginFromEarlierLeaderEpoch();
+
         KnownBug.expectFailure(
                 "lost-site-state",
                 "but was: 200L",
                 () -> assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(900));
+    }
+
+    /** The epoch of that commit may be one that the restored log has reused. */
+    @Test
+    void restoredOriginKeepsACommitThatFollowsTheRestore() {
+        Backup backup = commitAndBackUp(north, 200);
+        commitAndWait(north, 900);
+
+        restoreBackup(backup, () -> north.commitPosition(GROUP, ORIGIN, 210), 15);
+
+        assertPositions(210, 900, 900);
+    }
+
+    @Test
+    void restoredOriginKeepsACommitThatFollowsTheRestoreAfterASecondRestart() {
+        Backup backup = commitAndBackUp(north, 200);
+        commitAndWait(north, 900);
+        restoreBackup(backup, () -> mesh.isolateSite(north), 5);
+        commitAndWait(north, 210);
+        mesh.advanceSeconds(12);
+
+        north.stopSite();
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        assertPositions(210, 900, 900);
+    }
+
+    /** The import has ended, and North's checkpoint has advanced beyond the replayed translation. */
+    @Test
+    void resetIsNoConflictWhileTheFirstTranslationAfterTheLossOfTheStateIsPending() {
+        commitAndWait(north, 20);
+        east.killWorkers();
+        commitAndWait(north, 30);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        deleteState(east, false);
+        mesh.advanceSeconds(10);
+
+        commitWithoutLeaderEpoch(east, 5);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertThat(harbor.getProblemKinds()).isEmpty();
+        assertPositions(5, 5, 5);
+    }
+
+    @Test
+    void takeoverDoesNotLowerATranslationToTheLogStartThatHasPassedItsStoredCheckpoint() {
+        SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        stateLog.setHealth(SimulatedLog.Health.LEADERLESS);
+        commitAndWait(north, 900);
+        mesh.isolateSite(east);
+        east.killWorkers();
+        stateLog.setHealth(SimulatedLog.Health.WRITABLE);
+        east.startOffset = 500;
+
+        restartWorkers(east);
+
+        assertPositions(900, 900, 900);
+        assertThat(east.getProblemKinds()).isEmpty();
     }
 
     @Test
@@ -364,10 +428,31 @@ class StateLossTest extends CommitScenario {
         deleteState(east, false);
         mesh.advanceSeconds(15);
 
+        assertPositions(100, 100, 100);
+    }
+
+    @Test
+    void rewindToTheOffsetOfATranslationSurvivesTheLossOfTheStateAndAnUnexportedCommit() {
+        east.killWorkers();
+        commitAndWait(east, 120);
+        commitAndWait(north, 110);
+        commitAndWait(north, 100);
+
+        deleteState(east, false);
+        mesh.advanceSeconds(15);
+
         KnownBug.expectFailure(
                 "lost-site-state",
                 "but was: 120L",
                 () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(100));
+    }
+
+    private void restoreOriginFromEarlierLeaderEpoch() {
+        Backup backup = commitAndBackUp(north, 200);
+        north.originLeaderEpoch = 1;
+        commitAndWait(north, 900);
+        north.originLeaderEpoch = 0;
+        restoreBackup(backup);
     }
 
     private Backup commitAndBackUp(SimulatedSite site, long offset) {

@@ -308,7 +308,8 @@ public final class TranslationPlanner {
                 && (retired || !position.isRefreshDue());
         boolean outdated = advance < 0
                 && position.hasOutdatedCheckpoints()
-                && write.local().kind() == LocalPosition.Kind.EXACT
+                && (write.local().kind() == LocalPosition.Kind.EXACT
+                        || write.local().kind() == LocalPosition.Kind.RAISED)
                 && !merge.isIndependent()
                 && Objects.requireNonNullElse(position.getLineage(), Lineage.ROOT)
                         .includes(write.lineage());
@@ -325,6 +326,12 @@ public final class TranslationPlanner {
             summary.setState(position, TranslationState.NONE, "", merge);
         } else if (position.isImported() && (unchanged || outdated)) {
             confirmWrite(write);
+            if (outdated
+                    && write.local().kind() == LocalPosition.Kind.RAISED
+                    && merge.getKind() != CheckpointVersion.Kind.SEED) {
+                // The committed offset is above the log start.
+                summary.setState(position, TranslationState.EXACT, source, merge);
+            }
         } else if (!position.isStored()) {
             summary.setState(position, TranslationState.PENDING, source, merge);
         } else {

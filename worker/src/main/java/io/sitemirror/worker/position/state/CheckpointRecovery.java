@@ -26,8 +26,14 @@ public final class CheckpointRecovery {
     /** The replayed translations whose checkpoints the stored state lacked, so that their lineage is unknown. */
     private final Map<PositionState, Long> unconfirmedOffsets = new LinkedHashMap<>();
 
+    /** The counter of the first local run that continued each unconfirmed translation. */
+    private final Map<PositionState, Long> firstRuns = new HashMap<>();
+
     private final ShardState state;
     private boolean firstImportFinished;
+
+    /** The commits up to this leader epoch of the offsets partition precede any loss that is still to be repaired. */
+    private int leaderEpochBeforeRestart = Integer.MIN_VALUE;
 
     CheckpointRecovery(ShardState state) {
         this.state = state;
@@ -62,6 +68,11 @@ public final class CheckpointRecovery {
         }
     }
 
+    /** Records the site's first restart since its checkpoints were returned. The shard was last read in {@code leaderEpoch}. */
+    public void recordRestart(int leaderEpoch) {
+        leaderEpochBeforeRestart = leaderEpoch;
+    }
+
     /** Records that every other site has sent its checkpoints. A later rewind to an unconfirmed offset is a new one. */
     public void finishFirstImport() {
         if (!firstImportFinished) {
@@ -88,9 +99,13 @@ public final class CheckpointRecovery {
             state.suspendPosition(position);
             return;
         }
+        String site = state.getScope().site();
         boolean finished = firstImportFinished;
         for (Checkpoint checkpoint : position.getCheckpoints()) {
-            if (checkpoint.getSite().equals(state.getScope().site())) {
+            // A version that knows the run which continued the translation is not the translation's source.
+            if (checkpoint.getSite().equals(site)
+                    || checkpoint.version().runs().getCounter(site)
+                            >= firstRuns.getOrDefault(position, Long.MAX_VALUE)) {
                 continue;
             }
             LocalPosition local = offsets.toLocal(
@@ -107,7 +122,7 @@ public final class CheckpointRecovery {
         }
         if (finished) {
             position.clearRewindCheckpointLoss();
-            unconfirmedOffsets.remove(position);
+            discardTranslation(position);
         }
     }
 
@@ -132,6 +147,19 @@ public final class CheckpointRecovery {
         }
     }
 
+    /** Returns {@code version}, that of a local commit, related to all runs if it continues a translation of unknown source. */
+    CheckpointVersion continueTranslation(PositionState position, CheckpointVersion version) {
+        boolean unconfirmed = isUnconfirmed(position);
+        if (unconfirmed) {
+            firstRuns.putIfAbsent(position, version.getRun());
+        }
+        boolean sourceUnknown = unconfirmed
+                || (position.hasOutdatedCheckpoints() && version.isRewind() && version.legacyOverrideCount() == null);
+        return sourceUnknown && version.lineage().startId() == 0
+                ? version.continueUnknownRun(state.getScope().configuredSites())
+                : version;
+    }
+
     /** Records that a translation was read or loaded. */
     void recordTranslation(PositionState position) {
         if (position.hasOutdatedCheckpoints()
@@ -139,6 +167,7 @@ public final class CheckpointRecovery {
                         || !position.hasCheckpoints()
                         || position.lacksRewind(CheckpointVersion.joinLineages(position.getVersions())))) {
             unconfirmedOffsets.put(position, position.getCommittedOffset());
+            firstRuns.remove(position);
         } else {
             discardTranslation(position);
         }
@@ -147,6 +176,7 @@ public final class CheckpointRecovery {
 
     void discardTranslation(PositionState position) {
         if (!unconfirmedOffsets.isEmpty()) {
+            firstRuns.remove(position);
             unconfirmedOffsets.remove(position);
         }
     }
@@ -177,6 +207,17 @@ public final class CheckpointRecovery {
         returnedCheckpoints.remove(position);
     }
 
+    /**
+     * Returns whether {@code returned} has a leader epoch that the backup had begun. The restart has ended that epoch at
+     * the backup's last record, beyond which the position is therefore not translated.
+     */
+    private boolean continuesRestoredEpoch(PositionState position, Checkpoint restored, Checkpoint returned) {
+        return position.hasOwnCommit()
+                && position.group.leaderEpoch <= leaderEpochBeforeRestart
+                && restored.position().leaderEpoch() >= 0
+                && restored.position().leaderEpoch() == returned.position().leaderEpoch();
+    }
+
     private void recoverOwnCheckpoint(PositionState position, Checkpoint returned) {
         Checkpoint own = position.findCheckpoint(returned.getSite());
         Checkpoint recovered = own == null ? returned : own.recoverFrom(returned);
@@ -191,7 +232,7 @@ public final class CheckpointRecovery {
         // The topics of a rebuilt origin have new IDs, so they reuse no offset.
         boolean isOrigin = state.getScope().isOrigin(position.partition)
                 && returned.position().topicId().equals(state.getScope().findLocalTopicId(position.partition));
-        if (own != null && behind && isOrigin) {
+        if (own != null && behind && isOrigin && !continuesRestoredEpoch(position, own, recovered)) {
             // A restored origin has other records at the offsets that it lost, possibly in the same leader epoch.
             recovered = own.withVersion(recovered.version());
         }

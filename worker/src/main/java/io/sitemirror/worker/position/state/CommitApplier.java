@@ -95,9 +95,7 @@ public final class CommitApplier {
                 && commit.offset() > position.getCommittedOffset()
                 && state.getScope().isAfterAdoptedPrefix(position.partition, commit.offset());
         CheckpointVersion version = assignVersion(position, own, rewind, disregarded, foreign, timestampMs);
-        if (state.recovery.isUnconfirmed(position) && version.lineage().startId() == 0) {
-            version = version.continueUnknownRun(state.getScope().configuredSites());
-        }
+        version = state.recovery.continueTranslation(position, version);
         CommitDetails details = version.details();
         // Compaction can remove the subscription that preceded a replayed commit.
         List<String> patterns = position.group.getTopicsToSeed().contains(position.partition.topic())
