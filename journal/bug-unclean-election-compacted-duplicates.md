@@ -10,4 +10,10 @@
 
 **Test.** `RestoredOriginTest.repeatsNothingIfALostTailHasCompactedCommonRecordsOutOfTheCopy`, `EpochEndRetentionTest`
 
-**Cost and limits.** The removed records cannot be compared, so their range is reported as `origin_unverified`, and is skipped if a restore did reuse it. An election that loses more than four epochs can still repeat records, within the range that `origin_diverged` names. The map has 32 ranges, so any count is finite; resuming at the origin's own offset instead would skip records after a second election. `EpochEndRetentionTest.findsTheEndsOfEarlierEpochs` is expected to fail.
+**Cost and limits.** The removed records cannot be compared, so their range is reported as `origin_unverified`, and is skipped if a restore did reuse it.
+
+**More than four epochs.** The [archive](bug-rewind-into-compaction-gap.md) of a compacted copy already has every range, so the search now uses it too, once the copy's own leader epoch confirms that the range was not truncated.
+That costs one local lookup. Tests: `ArchivedEpochEndTest`, `RestoredOriginTest.resumesAtTheArchivedEndOfAnEvictedEpochIfTheCopyConfirmsIt`.
+
+**What remains.** If the archive has evicted that range too, or it precedes an earlier divergence, records can repeat within the range that `origin_diverged` names. Resuming at the origin's own offset instead would skip records after a second election.
+`EpochEndRetentionTest.findsTheEndsOfEarlierEpochs` has a map without an archive, and is expected to fail.

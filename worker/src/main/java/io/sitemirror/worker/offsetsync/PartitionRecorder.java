@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public interface PartitionRecorder {
     /** The copy offset and the origin position at which a call of {@link #recordStart} ended the previous segment. */
     record SegmentEnd(long copyOffset, OriginPosition position) {}
+
+    /** The position after a copied record. It is valid only if the copy's leader epoch in {@code copyEnd} reaches that offset. */
+    record ArchivedEnd(OriginPosition position, LogPosition copyEnd) {}
 
     /** Returns the position up to which the copy is complete, or null if it has neither a header nor stored syncs. */
     @Nullable
@@ -40,6 +44,11 @@ public interface PartitionRecorder {
      */
     @Nullable
     OriginPosition findCopiedEpochEnd(int maxLeaderEpoch, long minCopyOffset);
+
+    /** Like {@link #findCopiedEpochEnd}, but searches the current segment's archived ranges, which only a compacted copy has. */
+    default @Nullable ArchivedEnd findArchivedEpochEnd(int maxLeaderEpoch, long minCopyOffset) {
+        return null;
+    }
 
     /** Returns the copy offset at which the stored syncs ended when this recorder was opened. */
     long getStoredEndOffset();

@@ -30,6 +30,11 @@ import org.apache.kafka.common.Uuid;
 
 /** Offset syncs that are stored immediately, and that keep every recorded append for comparison with the log. */
 final class InMemorySyncs {
+    /** Whether only the archive has the ends of origin epochs. */
+    boolean epochEndsEvicted;
+
+    int archiveLeaderEpoch;
+
     private record Progress(long copyEndOffset, OriginPosition position, boolean afterAppend) {}
 
     /** Resumes after the markers that follow the last record. Valid only if the copy is never truncated. */
@@ -149,13 +154,21 @@ final class InMemorySyncs {
 
         @Override
         public OriginPosition findCopiedEpochEnd(int maxLeaderEpoch, long minCopyOffset) {
+            ArchivedEnd end = findArchivedEpochEnd(maxLeaderEpoch, minCopyOffset);
+            return end == null || epochEndsEvicted ? null : end.position();
+        }
+
+        @Override
+        public ArchivedEnd findArchivedEpochEnd(int maxLeaderEpoch, long minCopyOffset) {
             return getLeaderEpochs(partition).tailMap(minCopyOffset, true).descendingMap().entrySet().stream()
                     .filter(entry -> entry.getValue() <= maxLeaderEpoch)
                     .findFirst()
-                    .map(entry -> new OriginPosition(
-                            progress.get(partition).position().topicId(),
-                            entry.getValue(),
-                            getAppends(partition).get(entry.getKey()) + 1))
+                    .map(entry -> new ArchivedEnd(
+                            new OriginPosition(
+                                    progress.get(partition).position().topicId(),
+                                    entry.getValue(),
+                                    getAppends(partition).get(entry.getKey()) + 1),
+                            new LogPosition(archiveLeaderEpoch, entry.getKey() + 1)))
                     .orElse(null);
         }
 

@@ -221,6 +221,27 @@ class RestoredOriginTest extends LinkedSinkScenario {
                 .contains("offsets 5 to 9");
     }
 
+    /** An archive from a leader epoch that the copy lacks may describe records that it has lost. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "7, 6"})
+    void resumesAtTheArchivedEndOfAnEvictedEpochIfTheCopyConfirmsIt(int archiveLeaderEpoch, int expectedCount) {
+        target.syncs.epochEndsEvicted = true;
+        target.syncs.archiveLeaderEpoch = archiveLeaderEpoch;
+        copyInitialRecords("compact", 5);
+        origin.electLeader();
+        appendRecords(5);
+        assertEachRecordIsCopiedOnce();
+        compactLog(copy, 0, 5);
+        long copyEndOffset = copy.getEndOffset();
+
+        origin.truncate(5);
+        origin.removeLeaderEpoch(1);
+        appendRecords(1);
+        runSink();
+
+        assertThat(getCopiedTimestamps(copyEndOffset)).hasSize(expectedCount).endsWith(10L);
+    }
+
     @Test
     void repeatsAndReportsNothingIfTheOriginWasCompactedUnderAnEarlierPolicy() {
         createTopic("delete");

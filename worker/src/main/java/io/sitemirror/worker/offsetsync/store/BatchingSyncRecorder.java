@@ -307,6 +307,23 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         }
 
         @Override
+        public @Nullable ArchivedEnd findArchivedEpochEnd(int maxLeaderEpoch, long minCopyOffset) {
+            OriginPosition originEnd = builder.getOriginEnd();
+            long startOffset = builder.getSegmentStartOffsets().stream().reduce(minCopyOffset, Math::max);
+            RangeArchive.Match match =
+                    store.getArchive().findEpochEnd(copy, maxLeaderEpoch, startOffset, builder.getCopyEndOffset());
+            return match == null || originEnd == null || match.localLeaderEpoch() < 0
+                    ? null
+                    : new ArchivedEnd(
+                            new OriginPosition(
+                                    originEnd.topicId(),
+                                    match.range().originLeaderEpoch(),
+                                    match.range().getOriginEndOffset()),
+                            new LogPosition(
+                                    match.localLeaderEpoch(), match.range().getCopyEndOffset()));
+        }
+
+        @Override
         public long getStoredEndOffset() {
             return storedEndOffset;
         }

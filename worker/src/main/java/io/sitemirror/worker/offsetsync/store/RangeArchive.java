@@ -44,6 +44,23 @@ public final class RangeArchive {
                 .orElse(null);
     }
 
+    /** Returns the last range that has at most {@code maxLeaderEpoch} and ends within the given copy offsets, or null. */
+    synchronized @Nullable Match findEpochEnd(CopyId copy, int maxLeaderEpoch, long startOffset, long endOffset) {
+        return getBlocks(copy).values().stream()
+                .filter(block -> block.startOffset() < endOffset && startOffset < block.endOffset())
+                .sorted(Comparator.comparingLong(EncodedBlock::sequence).reversed())
+                .map(RangeArchive::decodeBlock)
+                .flatMap(block -> block.ranges().stream()
+                        .filter(range -> range.originLeaderEpoch() <= maxLeaderEpoch
+                                && startOffset < range.getCopyEndOffset()
+                                && range.getCopyEndOffset() <= endOffset)
+                        .max(Comparator.comparingLong(OffsetRange::copyOffset))
+                        .map(range -> new Match(range, block.localLeaderEpoch()))
+                        .stream())
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Returns the copy's newest block, or null. */
     synchronized @Nullable RangeBlock findLastBlock(CopyId copy) {
         return getBlocks(copy).values().stream()

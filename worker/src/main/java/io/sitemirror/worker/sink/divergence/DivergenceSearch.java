@@ -167,7 +167,16 @@ final class DivergenceSearch implements LogListener, Cancellable {
             readProbe();
             return;
         }
-        OriginPosition position = endsWithinReportedEpoch ? divergence.reported() : findCommonEnd();
+        if (endsWithinReportedEpoch) {
+            finishSearch(divergence.reported());
+        } else if (divergence.mayReuseEpochs()) {
+            finishSearch(commonEnd);
+        } else {
+            searchOffsetSyncs();
+        }
+    }
+
+    private void finishSearch(OriginPosition position) {
         boolean precedesPosition =
                 lastCommonRecord != null && lastCommonRecord.coordinates().isBefore(position);
         if (endsWithinReportedEpoch && lastCommonRecord != null && !precedesPosition) {
@@ -182,18 +191,37 @@ final class DivergenceSearch implements LogListener, Cancellable {
     }
 
     /** The offset syncs also have the common records that compaction or retention has removed from the copy. */
-    private OriginPosition findCommonEnd() {
-        OriginPosition reported = divergence.reported();
-        OriginPosition copiedEnd = divergence.mayReuseEpochs()
-                ? null
-                : scope.recorder().findCopiedEpochEnd(reported.leaderEpoch(), startOffset);
-        if (copiedEnd == null || !copiedEnd.topicId().equals(reported.topicId())) {
-            return commonEnd;
+    private void searchOffsetSyncs() {
+        int leaderEpoch = divergence.reported().leaderEpoch();
+        advanceCommonEnd(scope.recorder().findCopiedEpochEnd(leaderEpoch, startOffset));
+        PartitionRecorder.ArchivedEnd archived = scope.recorder().findArchivedEpochEnd(leaderEpoch, startOffset);
+        if (archived == null || archived.position().offset() <= commonEnd.offset()) {
+            finishSearch(commonEnd);
+            return;
         }
-        long offset = Math.min(copiedEnd.offset(), reported.offset());
-        return offset > commonEnd.offset()
-                ? new OriginPosition(reported.topicId(), copiedEnd.leaderEpoch(), offset)
-                : commonEnd;
+        LogPosition copyEnd = archived.copyEnd();
+        operation = scope.reader()
+                .findEpochEndByTopicId(
+                        scope.copy(),
+                        copyEnd.leaderEpoch(),
+                        validEnd -> {
+                            if (validEnd.leaderEpoch() == copyEnd.leaderEpoch()
+                                    && validEnd.offset() >= copyEnd.offset()) {
+                                advanceCommonEnd(archived.position());
+                            }
+                            finishSearch(commonEnd);
+                        },
+                        this::onError);
+    }
+
+    private void advanceCommonEnd(@Nullable OriginPosition copiedEnd) {
+        OriginPosition reported = divergence.reported();
+        if (copiedEnd != null && copiedEnd.topicId().equals(reported.topicId())) {
+            long offset = Math.min(copiedEnd.offset(), reported.offset());
+            if (offset > commonEnd.offset()) {
+                commonEnd = new OriginPosition(reported.topicId(), copiedEnd.leaderEpoch(), offset);
+            }
+        }
     }
 
     private void readProbe() {

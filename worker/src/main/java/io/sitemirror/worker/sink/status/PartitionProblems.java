@@ -154,7 +154,7 @@ public final class PartitionProblems {
     public void reportObsoleteAdoption(long originEndOffset) {
         reportIncident(
                 ORIGIN_RECREATED,
-                "MirrorMaker 2's progress is origin offset %d, but the origin's last record before it is not among the adopted ones. The topic was recreated, so all its records follow in the same copy."
+                "MirrorMaker 2's progress is origin offset %d, but an origin record before it is not among the adopted ones. The topic was recreated, so all its records follow in the same copy."
                         .formatted(originEndOffset),
                 "None is needed. Only copies hold the previous topic's records, so deleting this one destroys them.");
     }
