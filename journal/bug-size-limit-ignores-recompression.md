@@ -6,7 +6,10 @@
 
 **Fix.** The origin exports its stored bytes per offset, and the factor covers the highest ratio among partitions. One mean per topic was rejected, because partitions with different record sizes distort it. While the origin's sizes are unknown the factor does not fall. The 256 MiB for unmeasured growth now also apply above the factor 8.
 
-**Remaining.** A burst that outgrows those 256 MiB before both sites have measured it. Trimming an unlimited copy by `DeleteRecords` would close that, but needs an ACL that deployments lack. A fixed factor cannot, because recompression has no upper bound, and 8 would already octuple the disks for ordinary records. `CopyConfigsTest.sizeLimitCoversABurstOfSmallRecordsBeforeTheNextMeasurement` is expected to fail.
+**Bursts.** Five million small records within 30 s, as in a backlog, outgrew those 256 MiB. Both leaders now poll the end offsets of size-limited topics in each cycle, and measure again after each million offsets of a partition
+(`TopicReconciliationIT.measuresRecordSizesAgainAfterABurst`). That costs one `ListOffsets` per broker and cycle.
+
+**Remaining.** Growth of 256 MiB within a few cycles of 1 to 3 s, while the leader cannot alter configs, or by the recompression of fewer records within 30 s. Trimming an unlimited copy by `DeleteRecords` would close that, but needs an ACL that deployments lack. A fixed factor cannot, because recompression has no upper bound, and 8 would already octuple the disks for ordinary records. `CopyConfigsTest.sizeLimitCoversABurstOfSmallRecordsBeforeTheNextMeasurement` is expected to fail.
 
 **Test.** `TopicReconciliationIT.scalesTheSizeLimitByTheMeasuredGrowthOfRecords`, which fails if the ratio is ignored; `CopyConfigsTest.recognizesTheSizeLimitThatThePreviousReleaseDerived` for the upgrade.
 

@@ -168,6 +168,13 @@ public final class CopyRetention {
         return origin.isCompacted() ? parseLimit(origin.configs(), DELETE_RETENTION_MS_CONFIG) : UNLIMITED;
     }
 
+    /** Returns whether copies are bounded on the assumption that Kafka Streams purges {@code origin}. */
+    public static boolean isAssumedPurged(OriginTopic origin) {
+        return origin.name().endsWith("-repartition")
+                && hasDeletePolicy(origin.configs())
+                && parseLimit(origin.configs(), RETENTION_MS_CONFIG) == UNLIMITED;
+    }
+
     static boolean isTiered(Map<String, String> configs) {
         return Boolean.parseBoolean(configs.get(REMOTE_LOG_STORAGE_ENABLE_CONFIG));
     }

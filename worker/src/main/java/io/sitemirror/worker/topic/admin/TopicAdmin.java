@@ -31,6 +31,7 @@ import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeLogDirsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -245,6 +246,32 @@ public final class TopicAdmin {
         try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_UNCOMMITTED)) {
             return TopicContent.readContent(reader, partitions);
         }
+    }
+
+    /** Starts looking up the log end offset of each partition. */
+    public ListOffsetsResult requestEndOffsets(Collection<TopicPartition> partitions) {
+        return admin.listOffsets(
+                partitions.stream().collect(Collectors.toMap(partition -> partition, partition -> OffsetSpec.latest())),
+                new ListOffsetsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS));
+    }
+
+    /** Returns the offset of each partition's first record, if that has a timestamp before {@code maxTimestamp}. */
+    public Map<TopicPartition, Long> findOldFirstRecords(Collection<TopicPartition> partitions, long maxTimestamp) {
+        Map<TopicPartition, Long> startOffsets = listOffsets(partitions, partition -> OffsetSpec.earliest());
+        Map<TopicPartition, RangeReader.OffsetRange> ranges = new HashMap<>();
+        listOffsets(partitions, partition -> OffsetSpec.latest())
+                .forEach((partition, endOffset) -> ranges.put(
+                        partition, new RangeReader.OffsetRange(startOffsets.getOrDefault(partition, 0L), endOffset)));
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_UNCOMMITTED)) {
+            reader.readRanges(ranges, (partition, record) -> {
+                if (record.timestamp() < maxTimestamp) {
+                    offsets.put(partition, record.offset());
+                }
+                return false;
+            });
+        }
+        return offsets;
     }
 
     /** Returns each topic's stored bytes per offset by partition index. A small partition is absent or has 0. */

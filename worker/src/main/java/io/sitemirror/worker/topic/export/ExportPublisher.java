@@ -115,6 +115,7 @@ public final class ExportPublisher {
                     .setAclsListed(next.aclsListed())
                     .setCatalogId(next.catalogId())
                     .setAclsUnreadable(next.aclsUnreadable())
+                    .addAllUnpurgedTopics(next.unpurgedTopics())
                     .build());
         }
 

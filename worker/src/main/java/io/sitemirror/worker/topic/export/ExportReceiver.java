@@ -68,7 +68,8 @@ public final class ExportReceiver implements ConnectionHandler {
                     update.getAclsUnfiltered(),
                     new HashMap<>(recordSizes),
                     update.getCatalogId(),
-                    update.getAclsUnreadable()));
+                    update.getAclsUnreadable(),
+                    Set.copyOf(update.getUnpurgedTopicsList())));
         }
     }
 

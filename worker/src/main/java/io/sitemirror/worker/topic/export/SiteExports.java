@@ -17,6 +17,7 @@ import org.apache.kafka.common.acl.AclBinding;
  * @param recordSizes by name of a topic with a size limit, each partition's stored bytes per offset, or 0 if unknown
  * @param catalogId the ID of the site's catalog topic, which a rebuild changes; empty for an earlier release
  * @param aclsUnreadable whether the site should export ACLs and may have some, but could not read them
+ * @param unpurgedTopics the repartition topics whose old records nobody deletes
  */
 public record SiteExports(
         Map<String, OriginTopic> topics,
@@ -25,7 +26,8 @@ public record SiteExports(
         boolean aclsUnfiltered,
         Map<String, List<Long>> recordSizes,
         String catalogId,
-        boolean aclsUnreadable) {
+        boolean aclsUnreadable,
+        Set<String> unpurgedTopics) {
     public static final SiteExports EMPTY = new SiteExports(Map.of(), Set.of(), false);
 
     public SiteExports(Map<String, OriginTopic> topics, Set<AclBinding> acls, boolean aclsListed) {
@@ -38,7 +40,7 @@ public record SiteExports(
             boolean aclsListed,
             boolean aclsUnfiltered,
             Map<String, List<Long>> recordSizes) {
-        this(topics, acls, aclsListed, aclsUnfiltered, recordSizes, "", false);
+        this(topics, acls, aclsListed, aclsUnfiltered, recordSizes, "", false, Set.of());
     }
 
     public List<Long> getRecordSizes(String name) {

@@ -150,6 +150,7 @@ final class CopyConfigurator {
         });
         configCache.refreshConfigs(topicIds);
         recordSizes.refreshSizes(origins);
+        unreadRecords.applyExports(origins, exports);
     }
 
     private @Nullable Map<String, String> findPreviousConfigs(ExistingCopy copy) {

@@ -2,43 +2,45 @@ package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.worker.topic.OriginTopic;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Periodically measures the stored bytes per offset of local topics whose origin has {@code retention.bytes}. */
+/** Periodically, and after a burst, measures the stored bytes per offset of local topics whose origin has {@code retention.bytes}. */
 final class RecordSizeSampler {
     private static final Logger LOG = LoggerFactory.getLogger(RecordSizeSampler.class);
     private static final long MEASUREMENT_INTERVAL_NANOS =
             Duration.ofSeconds(30).toNanos();
 
     private final ReconcilerContext context;
+    private final WriteBurstDetector bursts;
     private Map<String, List<Long>> sizes = Map.of();
     private long nextMeasurementNanos;
 
     RecordSizeSampler(ReconcilerContext context) {
         this.context = context;
+        bursts = new WriteBurstDetector(context.admin());
         nextMeasurementNanos = context.nanoClock().getAsLong();
     }
 
     /** Measures the topics if that is due. {@code origins} is keyed by local topic name. */
     void refreshSizes(Map<String, OriginTopic> origins) {
         long nowNanos = context.nanoClock().getAsLong();
-        if (nowNanos - nextMeasurementNanos < 0) {
+        Map<String, OriginTopic> limitedTopics = new HashMap<>(origins);
+        limitedTopics
+                .values()
+                .removeIf(origin -> origin.configs()
+                        .getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "-1")
+                        .startsWith("-"));
+        if (!bursts.pollBurst(limitedTopics) && nowNanos - nextMeasurementNanos < 0) {
             return;
         }
-        Set<String> names = origins.entrySet().stream()
-                .filter(entry -> !entry.getValue()
-                        .configs()
-                        .getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "-1")
-                        .startsWith("-"))
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+        Set<String> names = limitedTopics.keySet();
         sizes = Map.of();
         if (!names.isEmpty()) {
             nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclBinding;
@@ -60,6 +61,7 @@ public final class TopicManager implements AutoCloseable {
     private final AclReconciler aclReconciler;
     private final List<Cancellable> observers = new ArrayList<>();
     private final RecordSizeSampler recordSizes;
+    private final PurgeMonitor purges;
 
     /** The exports other than topics; null until this worker, as the leader, has tried to read the ACLs. */
     private volatile @Nullable SiteExports leaderExports;
@@ -83,6 +85,7 @@ public final class TopicManager implements AutoCloseable {
         copyReconciler = new CopyReconciler(context, adopter);
         aclReconciler = new AclReconciler(context, admin);
         recordSizes = new RecordSizeSampler(context);
+        purges = new PurgeMonitor(context);
     }
 
     /** Starts both threads. The results appear in the catalog of every worker's {@link CatalogStore}. */
@@ -146,7 +149,10 @@ public final class TopicManager implements AutoCloseable {
                         exports.aclsUnfiltered(),
                         sizes,
                         context.store().getCatalogId(),
-                        exports.aclsUnreadable());
+                        exports.aclsUnreadable(),
+                        exports.unpurgedTopics().stream()
+                                .filter(topics::containsKey)
+                                .collect(Collectors.toSet()));
             });
         }
     }
@@ -194,7 +200,9 @@ public final class TopicManager implements AutoCloseable {
                 acls.isPresent(),
                 recordSizes.getSizes(),
                 "",
-                aclResult.unreadable()));
+                aclResult.unreadable(),
+                purges.findUnpurgedTopics(
+                        context.store().getCatalog().get().exportedTopics().values())));
         discovery.applyListing(listing);
         if (isLeader()) {
             copyReconciler.reconcileCopies(exports, aclResult.lacksAcls());

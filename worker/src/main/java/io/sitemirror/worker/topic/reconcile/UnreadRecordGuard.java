@@ -1,12 +1,17 @@
 package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.worker.topic.CopyInputs;
+import io.sitemirror.worker.topic.CopyRetention;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.admin.UnreadRecordScanner;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
+import io.sitemirror.worker.topic.export.SiteExports;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
@@ -21,6 +26,8 @@ final class UnreadRecordGuard {
     private final UnreadRecordScanner scanner;
     private Map<String, Long> scannedBoundsMs = Map.of();
     private long lastScanNanos;
+    private final Set<String> unpurgedNames = new HashSet<>();
+    private final Set<String> unconfirmedNames = new HashSet<>();
 
     UnreadRecordGuard(ReconcilerContext context) {
         this.context = context;
@@ -56,15 +63,32 @@ final class UnreadRecordGuard {
         lastScanNanos = context.nanoClock().getAsLong();
     }
 
+    /** Notes which origins retain what Kafka Streams was assumed to purge, or have not said so. */
+    void applyExports(Map<String, OriginTopic> originsByCopyName, Map<String, SiteExports> exports) {
+        unpurgedNames.clear();
+        unconfirmedNames.clear();
+        originsByCopyName.forEach((name, origin) -> {
+            SiteExports originExports = exports.get(origin.site());
+            if (originExports == null && CopyRetention.isAssumedPurged(origin)) {
+                unconfirmedNames.add(name);
+            } else if (originExports != null && originExports.unpurgedTopics().contains(origin.name())) {
+                unpurgedNames.add(name);
+            }
+        });
+    }
+
     CopyInputs.Bound getBound(String name) {
-        if (!scannedBoundsMs.containsKey(name)) {
-            return CopyInputs.Bound.UNCHANGED;
+        if (unpurgedNames.contains(name) || (scannedBoundsMs.containsKey(name) && suspensionCauses.containsKey(name))) {
+            return CopyInputs.Bound.SUSPENDED;
         }
-        return suspensionCauses.containsKey(name) ? CopyInputs.Bound.SUSPENDED : CopyInputs.Bound.APPLIED;
+        return scannedBoundsMs.containsKey(name) && !unconfirmedNames.contains(name)
+                ? CopyInputs.Bound.APPLIED
+                : CopyInputs.Bound.UNCHANGED;
     }
 
     @Nullable
     String findSuspensionCause(String name) {
-        return suspensionCauses.get(name);
+        return suspensionCauses.getOrDefault(
+                name, unpurgedNames.contains(name) ? "no application purges the origin's old records" : null);
     }
 }

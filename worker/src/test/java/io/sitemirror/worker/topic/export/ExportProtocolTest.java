@@ -74,7 +74,14 @@ class ExportProtocolTest {
         SiteExports exports = createExports(0, 2);
 
         publishAndVerify(new SiteExports(
-                exports.topics(), exports.acls(), true, true, Map.of("topic-1", List.of(0L, 70L)), "catalog-id", true));
+                exports.topics(),
+                exports.acls(),
+                true,
+                true,
+                Map.of("topic-1", List.of(0L, 70L)),
+                "catalog-id",
+                true,
+                Set.of("topic-1")));
         publishAndVerify(exports);
     }
 

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -152,6 +153,29 @@ final class ReconcilerFixture implements AutoCloseable {
     void produceOldRecord(String topic, Duration age) {
         sendRecord(new ProducerRecord<>(
                 topic, 0, System.currentTimeMillis() - age.toMillis(), "key", "v".repeat(700_000)));
+    }
+
+    void produceEmptyRecords(String topic, int recordCount) {
+        Map<String, Object> properties = new HashMap<>(kafka.getClientProperties());
+        properties.put("batch.size", 500_000);
+        try (KafkaProducer<String, String> producer =
+                new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+            for (int index = 0; index < recordCount; index++) {
+                Future<?> unused = producer.send(new ProducerRecord<>(topic, 0, null, null));
+            }
+        }
+    }
+
+    /** Returns a context in which only {@link #clockOffset} advances the time. */
+    ReconcilerContext createContextWithManualClock() {
+        return new ReconcilerContext(
+                "harbor",
+                config,
+                context.admin(),
+                store,
+                context.problems(),
+                context.groupSubscriptions(),
+                () -> clockOffset.toNanos());
     }
 
     long getStartOffset(String topic) {

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -226,6 +227,74 @@ class TopicReconciliationIT {
         harbor.replaceLeader();
         exportTopic("sized", 1, Map.of("retention.bytes", "10000000", "segment.bytes", "2000000"));
         waitForSizeLimit("north.sized", 14_000_000L * 32);
+    }
+
+    @Test
+    void measuresRecordSizesAgainAfterABurst() {
+        Uuid topicId = harbor.createTopic("burst", 1);
+        harbor.produceRecord("burst", "application", topicId, 500_000);
+        Map<String, OriginTopic> topics = Map.of(
+                "burst", new OriginTopic("harbor", "burst", topicId, 1, Map.of("retention.bytes", "1000000000")));
+        RecordSizeSampler sampler = new RecordSizeSampler(harbor.createContextWithManualClock());
+        sampler.refreshSizes(topics);
+        assertThat(sampler.getSizes().get("burst").get(0)).isGreaterThan(500_000);
+
+        await().atMost(TIMEOUT).pollInSameThread().untilAsserted(() -> {
+            harbor.produceEmptyRecords("burst", 300_000);
+            sampler.refreshSizes(topics);
+            assertThat(sampler.getSizes().get("burst").get(0)).isLessThan(100);
+        });
+    }
+
+    @Test
+    void repartitionTopicIsUnpurgedWhileItStartsWithTheSameOldRecord() {
+        String name = "local-repartition";
+        List<OriginTopic> topics =
+                List.of(new OriginTopic("harbor", name, harbor.createTopic(name, 2), 2, Map.of("retention.ms", "-1")));
+        harbor.setConfigs(
+                name,
+                Map.of(
+                        "retention.ms",
+                        "-1",
+                        "message.timestamp.type",
+                        "CreateTime",
+                        "message.timestamp.before.max.ms",
+                        Long.toString(Long.MAX_VALUE)));
+        for (int ageDays : List.of(4, 4, 0)) {
+            harbor.produceOldRecord(name, Duration.ofDays(ageDays));
+        }
+        PurgeMonitor monitor = new PurgeMonitor(harbor.createContextWithManualClock());
+
+        assertThat(Stream.of(0, 0, 1, 1, 2, 2).map(startOffset -> {
+                    harbor.deleteRecordsBefore(name, startOffset);
+                    harbor.clockOffset = harbor.clockOffset.plusMinutes(5);
+                    return monitor.findUnpurgedTopics(topics).contains(name);
+                }))
+                .containsExactly(true, true, false, true, false, false);
+    }
+
+    @Test
+    void keepsOldRecordsThatTheOriginDoesNotPurge() {
+        String name = "unpurged-repartition";
+        String copy = createBoundedCopyWithOldRecord(name);
+        SiteExports purged = harbor.exports.get("north");
+        harbor.exports.put(
+                "north", new SiteExports(purged.topics(), Set.of(), false, false, Map.of(), "", false, Set.of(name)));
+        waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
+        waitForProblem(copy, "no application purges");
+        harbor.deleteRecordsBefore(copy, 1);
+        harbor.produceOldRecord(copy, Duration.ofDays(10));
+
+        harbor.exports.remove("north");
+        harbor.replaceLeader();
+        for (int cycle = 0; cycle < 3; cycle++) {
+            harbor.runCyclesUntil(() -> {});
+        }
+        harbor.waitForRetentionCheck();
+        assertThat(harbor.getStartOffset(copy)).isEqualTo(1);
+
+        harbor.exports.put("north", purged);
+        harbor.runCyclesUntil(() -> assertThat(harbor.getStartOffset(copy)).isEqualTo(2));
     }
 
     private void waitForSizeLimit(String name, long scaledSize) {
@@ -665,7 +734,8 @@ class TopicReconciliationIT {
     }
 
     private void exportAcls(String catalogId, AclBinding... acls) {
-        harbor.exports.put("north", new SiteExports(Map.of(), Set.of(acls), true, true, Map.of(), catalogId, false));
+        harbor.exports.put(
+                "north", new SiteExports(Map.of(), Set.of(acls), true, true, Map.of(), catalogId, false, Set.of()));
     }
 
     @Test
@@ -756,7 +826,7 @@ class TopicReconciliationIT {
         waitForCopy("north.before-failure", 1);
         topics.put(
                 "after-failure", new OriginTopic("north", "after-failure", getOriginId("after-failure"), 1, Map.of()));
-        harbor.exports.put("north", new SiteExports(topics, Set.of(), false, false, Map.of(), "", true));
+        harbor.exports.put("north", new SiteExports(topics, Set.of(), false, false, Map.of(), "", true, Set.of()));
         harbor.runCyclesUntil(() -> {});
         assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.after-failure");
         assertThat(getCopy("north.before-failure").aclsMissing()).isFalse();
