@@ -14,6 +14,8 @@
 a partition has one append in flight, and a request one batch per partition. A backlog of 200 boundaries, or of 8 in a full batch, is now merged as before
 (`RecordQueueTest.mergesBatchesOnlyIfTheirBoundariesFormABacklog`).
 
-**Cost and limits.** Records in such a backlog change their codec. The alternative ends in loss by retention. Several appends in flight would keep both, and were not attempted.
+**Cost and limits.** Records in such a backlog change their codec. The alternative ends in loss by retention. Several appends in flight were not attempted, because they would only raise the threshold.
+A batch has one codec, and a request one batch per partition. Order needs a single connection, whose requests a broker handles one at a time, whereas the origin takes batches from many connections at once.
+An origin can therefore change codecs faster than any ordered writer can follow.
 
 `RecordQueueTest.backlogKeepsTheCodecOfItsFirstRecord` is expected to fail.

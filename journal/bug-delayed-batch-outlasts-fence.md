@@ -20,4 +20,5 @@ For that wait, the timeout now counts as at most an hour, so a longer pause can 
 
 **What remains.** `producer.id.expiration.ms` is below `connections.max.idle.ms`, and no worker runs to repeat the fence. The broker accepts any epoch and sequence
 of a producer without state, a produce request has no expected offset, and no request closes another client's connection.
+Only a transactional batch is checked against its coordinator. But every crash would then leave aborted records, which `read_uncommitted` consumers receive twice.
 `rejectsDelayedBatchWhoseFenceExpiredWhileNoWorkerRan` is expected to fail.
