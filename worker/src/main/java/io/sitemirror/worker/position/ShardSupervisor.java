@@ -51,6 +51,7 @@ final class ShardSupervisor {
     private final TransactionScheduler transactionScheduler;
     private MirrorScope scope;
     private long sessionCount;
+    private long minOffsetLifetimeMs;
     private boolean assigned;
     private long firstAssignmentNanos;
     private boolean legacyWorkersPresent = true;
@@ -116,6 +117,10 @@ final class ShardSupervisor {
         importPending = !assigned || tasks.values().stream().anyMatch(Task::isImportPending);
     }
 
+    void setMinOffsetLifetime(Duration lifetime) {
+        minOffsetLifetimeMs = lifetime.toMillis();
+    }
+
     /** Returns whether a new shard has yet to import the positions of the other sites. Thread-safe. */
     boolean isImportPending() {
         return importPending;
@@ -158,6 +163,7 @@ final class ShardSupervisor {
             if (shard.isRunning()) {
                 updater.updateCheckpoints();
             }
+            shard.state.setMinOffsetLifetimeMs(minOffsetLifetimeMs);
             shard.runTick(refreshInterval);
             long nowNanos = context.scheduler().getNanoTime();
             if (failureCount < FAILURE_COUNT_FOR_PROBLEM) {

@@ -108,7 +108,7 @@ class GroupDeletionTest extends CommitScenario {
 
         mesh.restoreAll();
         mesh.advanceSeconds(15);
-        assertPositions(150, 150, -1);
+        assertPositions(150, 150, 150);
 
         runConsumer(north, ORIGIN, 200);
         assertPositions(200, 200, 200);

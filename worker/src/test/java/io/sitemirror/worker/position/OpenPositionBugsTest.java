@@ -152,20 +152,6 @@ class OpenPositionBugsTest extends CommitScenario {
     }
 
     @Test
-    void deletionDuringACutInWhichTheGroupRanAtItsFormerSiteIsFinal() {
-        mesh.isolateSite(harbor);
-        mesh.advanceSeconds(5);
-        runConsumer(north, ORIGIN, 200);
-        runConsumer(harbor, ORIGIN, 900);
-        deleteGroup(harbor);
-
-        mesh.restoreAll();
-        mesh.advanceSeconds(15);
-
-        expectPosition("deletion-undone", harbor, -1, 200);
-    }
-
-    @Test
     void rewindReachesASiteAtWhichTheGroupHadStartedWithoutAnOffset() {
         mesh.isolateSite(north);
         north.commitPosition("other", ORIGIN, 500);
@@ -180,20 +166,6 @@ class OpenPositionBugsTest extends CommitScenario {
                 AMBIGUOUS,
                 "but was: 500L",
                 () -> assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(20));
-    }
-
-    @Test
-    void deletionInTheDocumentedOrderIsFinalAlthoughAFormerSiteWasFurther() {
-        mesh.isolateSite(harbor);
-        runConsumer(north, ORIGIN, 400);
-        runConsumer(harbor, ORIGIN, 300);
-        mesh.restoreAll();
-        mesh.advanceSeconds(12);
-
-        List.of(harbor, north, east).forEach(this::deleteGroup);
-        mesh.advanceSeconds(10);
-
-        expectPosition("deletion-undone", harbor, -1, 400);
     }
 
     private static void expectOffset(String slug, SimulatedSite site, String group, TopicPartition partition) {

@@ -144,6 +144,7 @@ public final class ExportSession implements ConnectionHandler {
         pollPending = false;
         updateNanos = encoder.isFull() ? updateNanos : nowNanos;
         connection.send(Unpooled.wrappedBuffer(MessageCompression.compress(encoder.finishUpdate()
+                .setSendTimeMs(clock.getCurrentTimeMillis())
                 .setCompleteShards(ByteString.copyFrom(completeShards.toByteArray()))
                 .setCompleteAfterMs(Math.floorDiv(completeNanos - pollNanos, 1_000_000L))
                 .build())));

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * starts with the full state, so a delayed update of a previous owner cannot replace a newer one.
  */
 public final class SiteImporter {
+    /** The time between a poll and its answer bounds the error of the measured difference between the sites' clocks. */
+    private static final long MAX_CLOCK_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     /** All commits before {@code completeNanos} have arrived for the local shards in {@code targets}. */
     private record Coverage(Map<Integer, ExchangeShard> targets, long completeNanos) {}
 
@@ -155,6 +158,10 @@ public final class SiteImporter {
             contactNanos = scheduler.getNanoTime();
             CheckpointUpdate update =
                     CheckpointUpdate.parseFrom(MessageCompression.decompress(ByteBufUtil.getBytes(message)));
+            if (update.getSendTimeMs() > 0 && contactNanos - pollNanos <= MAX_CLOCK_SAMPLE_NANOS) {
+                long offsetMs = scheduler.getCurrentTimeMillis() - update.getSendTimeMs();
+                servedTargets.forEach(target -> target.getState().setClockOffset(sourceSite, offsetMs));
+            }
             for (CheckpointDecoder.Row row : decoder.decodeUpdate(update)) {
                 ExchangeShard target = targets.get(ClampedPosition.getGroupPartition(row.group(), targetShardCount));
                 if (target != null && ownsShard(ClampedPosition.getGroupPartition(row.group(), owners.size()))) {

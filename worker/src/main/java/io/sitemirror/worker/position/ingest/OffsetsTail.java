@@ -92,7 +92,7 @@ public final class OffsetsTail {
             } else if (content instanceof GroupRecord.OffsetRemoval removal) {
                 PositionState position = state.findOrCreatePosition(removal.group(), removal.partition());
                 if (position != null && position.advanceRecordOffset(record.offset())) {
-                    removeOffset(position, record.offset());
+                    removeOffset(position, record.offset(), record.timestamp());
                 }
             } else if (content instanceof GroupRecord.SubscriptionChange change) {
                 changeSubscription(change, batch.leaderEpoch(), record.timestamp());
@@ -190,6 +190,11 @@ public final class OffsetsTail {
         if (!position.advanceRecordOffset(logged.recordOffset())) {
             return;
         }
+        if (translation) {
+            position.setTranslationTimestampMs(logged.timestampMs());
+        } else {
+            position.group.commitTimestampMs = Math.max(position.group.commitTimestampMs, logged.timeMs());
+        }
         GroupRecord.OffsetCommit commit = logged.commit();
         if (commit.offset() == EARLIEST_OFFSET) {
             commit = new GroupRecord.OffsetCommit(
@@ -203,7 +208,7 @@ public final class OffsetsTail {
         }
         if (commit.offset() < 0) {
             // Clients read a negative offset as no offset.
-            removeOffset(position, effectiveOffset);
+            removeOffset(position, effectiveOffset, logged.timestampMs());
         } else if (effectiveOffset < knownEndOffset) {
             // A truncation can expose a commit from before a rewind. It is replaced like an outdated translation.
             boolean replaceable =
@@ -228,12 +233,11 @@ public final class OffsetsTail {
         return translatorIds.test(producerId);
     }
 
-    private void removeOffset(PositionState position, long effectiveOffset) {
+    private void removeOffset(PositionState position, long effectiveOffset, long timestampMs) {
         if (effectiveOffset < knownEndOffset) {
             state.setCommittedOffset(position, PositionState.NO_OFFSET, "", false);
         } else {
-            state.applyRemoval(position);
-            state.groupsToSeed.add(position.group);
+            state.applyRemoval(position, timestampMs);
         }
     }
 }

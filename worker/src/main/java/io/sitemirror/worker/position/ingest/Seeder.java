@@ -181,7 +181,7 @@ final class Seeder {
             boolean hasLocalOffset = group.hasLocalOffset();
             group.positions.values().stream()
                     .filter(position -> !(hasLocalOffset && position.isSeedPresumed()))
-                    .forEach(state::retireLocalCheckpoint);
+                    .forEach(position -> state.retireLocalCheckpoint(position, /* deleted= */ true));
         }
     }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param foreign whether another replicator has probably made the commit, so that any site's own commit is better
  * @param statefulStreams whether the committing site has state topics of the group, which other sites may not see
  * @param topicDeleted whether the checkpoint is retired, and its origin has deleted the topic
+ * @param lastCommitTimeMs when the group last committed at the site, or 0. Only a deletion has it, and a stopped run that
+ *     was concurrent with another site's. It orders no offsets
  */
 public record CommitDetails(
         @Nullable List<String> patterns,
@@ -26,24 +28,36 @@ public record CommitDetails(
         int staleEpoch,
         boolean foreign,
         boolean statefulStreams,
-        boolean topicDeleted) {
+        boolean topicDeleted,
+        long lastCommitTimeMs) {
     public static final CommitDetails UNKNOWN = new CommitDetails(null, true, null);
 
     public CommitDetails(@Nullable List<String> patterns, boolean exact, @Nullable List<OriginGap> gaps) {
-        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, false, false);
+        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, false, false, 0);
     }
 
     public CommitDetails withConversion(ConvertedCommit converted) {
         return new CommitDetails(
-                patterns, converted.exact(), converted.gaps(), converted.staleEpoch(), foreign, statefulStreams, false);
+                patterns,
+                converted.exact(),
+                converted.gaps(),
+                converted.staleEpoch(),
+                foreign,
+                statefulStreams,
+                false,
+                0);
     }
 
     public CommitDetails withCommitFacts(@Nullable List<String> newPatterns, boolean isForeign, boolean isStateful) {
-        return new CommitDetails(newPatterns, exact, gaps, staleEpoch, isForeign, isStateful, false);
+        return new CommitDetails(newPatterns, exact, gaps, staleEpoch, isForeign, isStateful, false, 0);
     }
 
     public CommitDetails withDeletedTopic() {
-        return new CommitDetails(patterns, exact, gaps, staleEpoch, foreign, statefulStreams, true);
+        return new CommitDetails(patterns, exact, gaps, staleEpoch, foreign, statefulStreams, true, 0);
+    }
+
+    public CommitDetails withLastCommitTime(long timeMs) {
+        return new CommitDetails(patterns, exact, gaps, staleEpoch, foreign, statefulStreams, topicDeleted, timeMs);
     }
 
     static CommitDetails fromProto(CheckpointGeneration message) {
@@ -58,12 +72,13 @@ public record CommitDetails(
                 message.hasStaleEpoch() ? message.getStaleEpoch() : OriginPosition.UNKNOWN_EPOCH,
                 message.getForeign(),
                 message.getStatefulStreams(),
-                message.getTopicDeleted());
+                message.getTopicDeleted(),
+                message.getLastCommitTimeMs());
     }
 
     void writeTo(CheckpointGeneration.Builder message) {
         message.setStatefulStreams(statefulStreams).setTopicDeleted(topicDeleted);
-        message.setInexact(!exact).setForeign(foreign);
+        message.setInexact(!exact).setForeign(foreign).setLastCommitTimeMs(lastCommitTimeMs);
         if (staleEpoch >= 0) {
             message.setStaleEpoch(staleEpoch);
         }

@@ -2,17 +2,32 @@ package io.sitemirror.worker.position.state;
 
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Infers whether each group last ran at this site, from the order in which commits become known here. */
+/**
+ * Infers whether each group last ran at this site, from the order in which commits become known here. That order says
+ * nothing about runs on both sides of a cut, for which the times of their last commits decide.
+ */
 final class ActiveSiteTracker {
     /** A commit within this time after a site's last import may precede the loss of contact. */
     private static final long MAX_IMPORT_DELAY_MS = 3_000;
 
+    /** Two sites' times, converted to the local clock, have no order unless they differ by more. */
+    private static final long MAX_CLOCK_ERROR_MS = 8_000;
+
+    private final Map<String, Long> clockOffsetsMs = new HashMap<>();
     private final ShardState state;
 
     ActiveSiteTracker(ShardState state) {
         this.state = state;
+    }
+
+    void setClockOffset(String site, long offsetMs) {
+        clockOffsetsMs.put(site, offsetMs);
     }
 
     /** Records an application's commit. The last ones of a rolling move do not take the group back. */
@@ -31,19 +46,26 @@ final class ActiveSiteTracker {
     /** Records that {@code checkpoint} of another site has replaced {@code previous}. */
     void recordRemoteChange(PositionState position, @Nullable Checkpoint previous, Checkpoint checkpoint) {
         CheckpointVersion version = checkpoint.version();
+        if (version.kind() == CheckpointVersion.Kind.COMMIT) {
+            exportLastCommitTime(position, version.site());
+        }
         if (version.passive()
                 || (version.kind() == CheckpointVersion.Kind.SEED && !position.lacksRewind(version.lineage()))) {
             return;
         }
-        if (version.kind() == CheckpointVersion.Kind.RETIRED
-                && position.group.getLastCommitTimeMs() - MAX_IMPORT_DELAY_MS
-                        > state.getSilenceStartMs(version.site())) {
+        if (version.kind() == CheckpointVersion.Kind.RETIRED && mayHaveRunAfter(position.group, version)) {
             // That site has removed the group without knowing that it went on here.
+            return;
+        }
+        if (version.kind() == CheckpointVersion.Kind.COMMIT && extendDeletion(position, version)) {
             return;
         }
         boolean newRun = previous == null || previous.version().getRun() != version.getRun();
         if (previous == null || newRun || !previous.position().equals(checkpoint.position())) {
             setLastActiveSite(position.group, false);
+        }
+        if (!position.group.isLastActiveSite() && isLastRunLocal(position.group, version)) {
+            setLastActiveSite(position.group, true);
         }
         // Without a local commit, an advance cannot be a late one of the run that the local members continue.
         if (newRun || (!position.group.hasMovedAway() && position.isSubscribed() && !position.group.hasOwnCommit())) {
@@ -63,6 +85,104 @@ final class ActiveSiteTracker {
             group.setLastActiveSite(isLast);
             group.positions.values().forEach(state::requestStore);
         }
+    }
+
+    /** Returns whether {@code checkpoint} differs from {@code previous} by no act of the group. */
+    static boolean addsOnlyCommitTime(@Nullable Checkpoint previous, Checkpoint checkpoint) {
+        return checkpoint.version().details().lastCommitTimeMs() != 0
+                && previous != null
+                && previous.version().getRun() == checkpoint.version().getRun()
+                && previous.position().equals(checkpoint.position());
+    }
+
+    /** Tells the other sites when the group stopped here, if its commit outranks one that {@code site} made unseen. */
+    private void exportLastCommitTime(PositionState changed, String site) {
+        GroupState group = changed.group;
+        if (!changed.hasOwnCommit()
+                || !isAfter(state.getCurrentTimeMillis(), group.commitTimestampMs)
+                || (state.getSilenceStartMs(site) == Long.MAX_VALUE && group.getLastCommitTimeMs() != 0)
+                || findCommitWithoutTime(changed) == null) {
+            return;
+        }
+        for (PositionState position : group.positions.values()) {
+            Checkpoint own = findCommitWithoutTime(position);
+            if (own != null) {
+                CheckpointVersion version =
+                        own.version().withDetails(own.version().details().withLastCommitTime(group.commitTimestampMs));
+                state.setLocalCheckpoint(position, own.withVersion(state.internVersion(version)));
+            }
+        }
+    }
+
+    /** Returns the current commit if it is this site's latest, and lacks the time of the group's last commit. */
+    private @Nullable Checkpoint findCommitWithoutTime(PositionState position) {
+        Checkpoint current = position.hasOwnCommit() && position.getUnconvertedCommit() == null
+                ? position.mergeVersions().findCurrentCommit(position.getCheckpoints())
+                : null;
+        return current != null
+                        && current.getSite().equals(state.getScope().site())
+                        && current.version().details().lastCommitTimeMs() == 0
+                ? current
+                : null;
+    }
+
+    private boolean mayHaveRunAfter(GroupState group, CheckpointVersion retirement) {
+        long remoteTimeMs = toLocalTime(retirement.site(), retirement.details().lastCommitTimeMs());
+        return isAfter(group.commitTimestampMs, remoteTimeMs)
+                || (!isAfter(remoteTimeMs, group.commitTimestampMs)
+                        && group.getLastCommitTimeMs() - MAX_IMPORT_DELAY_MS
+                                > state.getSilenceStartMs(retirement.site()));
+    }
+
+    /** Returns whether a local deletion now covers {@code commit}, whose run it did not know although that began earlier. */
+    private boolean extendDeletion(PositionState position, CheckpointVersion commit) {
+        Checkpoint own = position.getCommittedOffset() == PositionState.NO_OFFSET
+                ? position.findCheckpoint(state.getScope().site())
+                : null;
+        MirrorScope.Topic topic = state.getScope().topics().get(position.partition.topic());
+        if (own == null
+                || own.version().kind() != CheckpointVersion.Kind.RETIRED
+                || !isAfter(
+                        own.version().details().lastCommitTimeMs(),
+                        toLocalTime(commit.site(), TimeUnit.SECONDS.toMillis(commit.getRun())))
+                || topic == null
+                || !topic.originId().equals(own.position().topicId())
+                || commit.declaresConflict()
+                || commit.lineage().startId() != own.version().lineage().startId()
+                || !own.version().lineage().includes(commit.lineage())
+                || !position.mergeVersions().winners().stream()
+                        .filter(winner -> !winner.passive())
+                        .toList()
+                        .equals(List.of(commit))) {
+            return false;
+        }
+        state.retireKnownRuns(position, own, own.version().details().lastCommitTimeMs());
+        return true;
+    }
+
+    /** Returns whether the group committed here after the run of {@code commit} ended, and runs at no third site. */
+    private boolean isLastRunLocal(GroupState group, CheckpointVersion commit) {
+        return commit.kind() == CheckpointVersion.Kind.COMMIT
+                && isAfter(
+                        group.commitTimestampMs,
+                        toLocalTime(commit.site(), commit.details().lastCommitTimeMs()))
+                && group.positions.values().stream()
+                        .flatMap(position -> position.mergeVersions().winners().stream())
+                        .filter(winner -> winner.kind() == CheckpointVersion.Kind.COMMIT && !winner.passive())
+                        .map(CheckpointVersion::site)
+                        .allMatch(site -> site.equals(commit.site())
+                                || site.equals(state.getScope().site()));
+    }
+
+    /** Converts {@code timeMs} from the clock of {@code site}. Returns 0 if either is unknown. */
+    private long toLocalTime(String site, long timeMs) {
+        Long offsetMs = timeMs == 0 ? null : clockOffsetsMs.get(site);
+        return offsetMs == null ? 0 : timeMs + offsetMs;
+    }
+
+    /** Returns false if {@code otherTimeMs} is 0, which means unknown. */
+    private static boolean isAfter(long timeMs, long otherTimeMs) {
+        return otherTimeMs != 0 && timeMs - MAX_CLOCK_ERROR_MS > otherTimeMs;
     }
 
     private boolean isContinuedElsewhere(PositionState position) {

@@ -37,6 +37,9 @@ public final class GroupState {
     /** The timestamp of the last subscription record that this owner has read, or 0. */
     public long subscriptionTimestampMs;
 
+    /** When an application last committed at this site, or 0. Unlike {@link #lastCommitTimeMs}, it outlasts a takeover. */
+    public long commitTimestampMs;
+
     /** When a local checkpoint last changed, or the group was loaded. */
     public long exportNanos;
 

@@ -90,7 +90,13 @@ public final class PositionState {
     /** Whether the imported offset, or one that is being written, is the translation of a seed. */
     private boolean seedTranslated;
 
+    /** The timestamp of the last translation's record, or 0. */
+    private long translationTimestampMs;
+
     // The remaining fields are not stored.
+
+    /** Whether the removed offset was a translation that was too young to expire. */
+    private boolean translationDeleted;
 
     /** Null once the position is removed. */
     private @Nullable PositionBlock block;
@@ -462,6 +468,7 @@ public final class PositionState {
                 .setRemovalPending(removalPending)
                 .setSeedDue(seedDue)
                 .setSeedTranslated(seedTranslated)
+                .setTranslationTimestampMs(imported ? translationTimestampMs : 0)
                 .setSeedPresumed(seedPresumed)
                 .setSeedRemoteOnly(seedRemoteOnly)
                 .setLastActiveSite(group.isLastActiveSite())
@@ -490,6 +497,7 @@ public final class PositionState {
         seedDue = stored.getSeedDue();
         seedRemoteOnly = stored.getSeedRemoteOnly();
         seedTranslated = stored.getSeedTranslated();
+        translationTimestampMs = stored.getTranslationTimestampMs();
         seedPresumed = stored.getSeedPresumed();
         group.setLastActiveSite(stored.getLastActiveSite());
         checkpointsOutdated = stored.getCheckpointsOutdated();
@@ -527,6 +535,7 @@ public final class PositionState {
         if (offset != NO_OFFSET) {
             localTopicId = topicId == null ? localTopicId : topicId;
             removalPending = false;
+            translationDeleted = false;
             seedDue = false;
             lineage = Objects.requireNonNullElse(lineage, Lineage.ROOT);
         }
@@ -587,6 +596,22 @@ public final class PositionState {
 
     boolean isOwnCommitRemoved() {
         return ownCommitRemoved;
+    }
+
+    public void setTranslationTimestampMs(long timestampMs) {
+        translationTimestampMs = timestampMs;
+    }
+
+    /** Records that the offset is removed at {@code timestampMs}. No offset expires within {@code minLifetimeMs}. */
+    void recordRemoval(long timestampMs, long minLifetimeMs) {
+        translationDeleted |= imported
+                && translationTimestampMs > 0
+                && timestampMs >= translationTimestampMs
+                && timestampMs - translationTimestampMs < minLifetimeMs;
+    }
+
+    boolean isTranslationDeleted() {
+        return translationDeleted;
     }
 
     void setRemovalPending(boolean pending) {

@@ -61,6 +61,7 @@ public final class ShardState {
     private final Set<PositionState> inferredSeedPositions = new HashSet<>();
     private final Map<String, Long> silenceStartsMs = new HashMap<>();
     private int positionCount;
+    private long minOffsetLifetimeMs;
     private boolean versionUnstored;
     private boolean replayFinished;
     private MirrorScope scope;
@@ -84,6 +85,11 @@ public final class ShardState {
 
     public MirrorScope getScope() {
         return scope;
+    }
+
+    /** Sets a time within which no single offset expires after its commit; 0 if the retention is unknown. */
+    public void setMinOffsetLifetimeMs(long lifetimeMs) {
+        minOffsetLifetimeMs = lifetimeMs;
     }
 
     /** Ends the replay of a takeover, and evaluates every position. */
@@ -454,7 +460,9 @@ public final class ShardState {
     }
 
     /** Applies the expiry or deletion of the committed offset, which {@link #confirmTopic} completes. */
-    public void applyRemoval(PositionState position) {
+    public void applyRemoval(PositionState position, long timestampMs) {
+        position.recordRemoval(timestampMs, minOffsetLifetimeMs);
+        groupsToSeed.add(position.group);
         position.group.clearFormerSubscription();
         recovery.discardTranslation(position);
         boolean own = position.hasOwnCommit() || isCurrentSource(position);
@@ -508,14 +516,22 @@ public final class ShardState {
         boolean deleted = position.isOwnCommitRemoved()
                 || isCurrentSource(position)
                 || position.isSeedDue()
+                || position.isTranslationDeleted()
                 || isRemovedWithOwnCommits(position);
         Checkpoint last = deleted ? findFinalCheckpoint(position) : null;
         if (last != null
                 && position.getCheckpoints().stream()
                         .anyMatch(other -> !other.getSite().equals(scope.site()))) {
-            setLocalCheckpoint(position, createSupersedingCheckpoint(position, last));
+            retireKnownRuns(position, last, position.group.commitTimestampMs);
         }
-        retireLocalCheckpoint(position);
+        retireLocalCheckpoint(position, /* deleted= */ last != null);
+    }
+
+    /** Retires {@code last} in a version that supersedes all others. The group last committed here at {@code timeMs}. */
+    void retireKnownRuns(PositionState position, Checkpoint last, long timeMs) {
+        CheckpointVersion version = createSupersedingVersion(position)
+                .withDetails(last.version().details().withLastCommitTime(timeMs));
+        setLocalCheckpoint(position, last.withVersion(internVersion(version.toRetired())));
     }
 
     private boolean isCurrentSource(PositionState position) {
@@ -537,11 +553,15 @@ public final class ShardState {
                                 position.isRemoved() && (position.isOwnCommitRemoved() || isCurrentSource(position)));
     }
 
-    /** Returns the current commit if the group last ran at this site, otherwise null. */
+    /** Returns the current commit, or a deleted seed, if the group last ran at this site; otherwise null. */
     private static @Nullable Checkpoint findFinalCheckpoint(PositionState position) {
-        return position.group.isLastActiveSite()
-                ? position.mergeVersions().findCurrentCommit(position.getCheckpoints())
-                : null;
+        if (!position.group.isLastActiveSite()) {
+            return null;
+        }
+        MergeResult merge = position.mergeVersions();
+        return merge.getKind() == CheckpointVersion.Kind.SEED && position.isTranslationDeleted()
+                ? position.findCheckpoint(merge.winners().get(0).site())
+                : merge.findCurrentCommit(position.getCheckpoints());
     }
 
     /** Applies the consequences of {@code merge} that do not depend on offsets. */
@@ -620,7 +640,8 @@ public final class ShardState {
         if (position.getCommittedOffset() != PositionState.NO_OFFSET
                 && (own != null || position.lacksRewind(version.lineage()))
                 && version.kind() == CheckpointVersion.Kind.COMMIT
-                && !version.passive()) {
+                && !version.passive()
+                && !ActiveSiteTracker.addsOnlyCommitTime(previous, checkpoint)) {
             long nowMs = clock.getCurrentTimeMillis();
             position.getOrCreateOverlap(nowMs)
                     .recordRemoteChange(
@@ -660,11 +681,18 @@ public final class ShardState {
     }
 
     public void retireLocalCheckpoint(PositionState position) {
+        retireLocalCheckpoint(position, /* deleted= */ false);
+    }
+
+    /** If the group was {@code deleted} where it last ran, the retirement has the time of its last commit. */
+    public void retireLocalCheckpoint(PositionState position, boolean deleted) {
         position.discardUnconvertedCommits();
         Checkpoint local = position.findCheckpoint(scope.site());
         if (local != null && local.version().kind() != CheckpointVersion.Kind.RETIRED) {
-            setLocalCheckpoint(
-                    position, local.withVersion(internVersion(local.version().toRetired())));
+            long timeMs = deleted && position.group.isLastActiveSite() ? position.group.commitTimestampMs : 0;
+            CheckpointVersion version =
+                    local.version().withDetails(local.version().details().withLastCommitTime(timeMs));
+            setLocalCheckpoint(position, local.withVersion(internVersion(version.toRetired())));
         }
     }
 
@@ -753,6 +781,11 @@ public final class ShardState {
         }
     }
 
+    /** Records that the local clock is {@code offsetMs} ahead of that of {@code site}. */
+    public void setClockOffset(String site, long offsetMs) {
+        activeSites.setClockOffset(site, offsetMs);
+    }
+
     /** Returns the time of the last import from {@code site} if it is silent, otherwise the maximum. */
     long getSilenceStartMs(String site) {
         return silenceStartsMs.getOrDefault(site, Long.MAX_VALUE);
@@ -786,7 +819,7 @@ public final class ShardState {
     /** Returns the position of {@code checkpoint} in a version of this site that supersedes all others. */
     Checkpoint createSupersedingCheckpoint(PositionState position, Checkpoint checkpoint) {
         return checkpoint.withVersion(internVersion(createSupersedingVersion(position)
-                .withDetails(checkpoint.version().details())));
+                .withDetails(checkpoint.version().details().withLastCommitTime(0))));
     }
 
     private CheckpointVersion createSupersedingVersion(PositionState position) {

@@ -121,6 +121,7 @@ public final class StateCodec {
                 group.restoreDiscoveryTime(block.getDiscoveryTimeMs());
                 group.setStartTimeMs(block.getGroupStartTimeMs());
                 group.seeded |= block.getGroupSeeded();
+                group.commitTimestampMs = Math.max(group.commitTimestampMs, block.getGroupCommitTimestampMs());
                 for (Position stored : block.getPositionsList()) {
                     TopicPartition partition =
                             new TopicPartition(tables.topics().get(stored.getTopicIndex()), stored.getPartition());
@@ -143,7 +144,8 @@ public final class StateCodec {
         StoredPositionBlock.Builder value = StoredPositionBlock.newBuilder()
                 .setDiscoveryTimeMs(block.group.getStoredDiscoveryTimeMs())
                 .setGroupStartTimeMs(block.group.getStartTimeMs())
-                .setGroupSeeded(block.group.seeded);
+                .setGroupSeeded(block.group.seeded)
+                .setGroupCommitTimestampMs(block.group.commitTimestampMs);
         BlockTables tables =
                 new BlockTables(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         MetadataEncoder metadataEncoder = new MetadataEncoder();
