@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,16 @@ public record ConvertedCommit(
 
     public ConvertedCommit toInexact() {
         return new ConvertedCommit(position, false, gaps);
+    }
+
+    /** Returns the position at which the consumer last left the incarnation {@code topicId}, or null. */
+    public @Nullable OriginPosition findTopicEnd(Uuid topicId) {
+        return streamGaps()
+                .filter(gap -> gap.start().topicId().equals(topicId)
+                        && !gap.end().topicId().equals(topicId))
+                .map(OriginGap::start)
+                .reduce((first, last) -> last)
+                .orElse(null);
     }
 
     /** Returns the range that covers all offsets below {@code limit} which the consumer has not read, or null. */

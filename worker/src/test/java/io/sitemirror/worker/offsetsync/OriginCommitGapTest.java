@@ -11,10 +11,13 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.List;
+import java.util.Random;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A group commits at an origin that lacks records which the copy holds. */
 class OriginCommitGapTest extends SyncScenario {
@@ -91,6 +94,31 @@ class OriginCommitGapTest extends SyncScenario {
 
         assertThat(translateCommit(COPY, convertCommitAfter(ORIGIN, 112, 1, afterShorterTail)))
                 .isEqualTo(new LocalPosition(7, Kind.BEFORE_GAP));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"110, 14, EXACT", "104, 5, BEFORE_GAP"})
+    void copyWithoutTheFormerTopicKeepsWhatTheGroupHasReadOfIt(long formerOffset, long expectedOffset, Kind kind) {
+        ConvertedCommit commit = createOriginCommit(formerOffset);
+        Uuid topicId = recreateOrigin();
+        copyNewIncarnation(topicId);
+        SimulatedSyncSite otherSite = new SimulatedSyncSite(new Random(1));
+        otherSite.catalog.set(createCatalog(site.getIdPartition(ORIGIN), otherSite.getIdPartition(COPY)));
+        otherSite.startWorker().takeOver(opened -> {
+            opened.recordStart(new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0));
+            for (int offset = 0; offset < 10; offset++) {
+                otherSite.copyRecord(opened, new OriginHeader(topicId, 0, offset));
+            }
+        });
+        otherSite.advanceSeconds(2);
+
+        for (long offset : List.of(3L, 4L)) {
+            List<ConvertedCommit> previous = List.of(commit);
+            commit =
+                    otherSite.translate(translator -> translator.convertCommit(COPY, offset, 0, 1, -1, () -> previous));
+        }
+
+        assertThat(translateCommit(COPY, commit)).isEqualTo(new LocalPosition(expectedOffset, kind));
     }
 
     private Uuid recreateOrigin() {

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The origin is restored at offset 110, and uses leader epoch 1 both for its lost tail and for the replacement. */
@@ -55,6 +57,79 @@ class ReusedLeaderEpochTest extends SyncScenario {
 
         assertThat(translateCommit(ORIGIN, convertCommitAfter(COPY, 36, 0)))
                 .isEqualTo(new LocalPosition(115, Kind.EXACT));
+    }
+
+    /** The lost tail is at the copy offsets 11 to 30, and its replacement starts at 31. */
+    @ParameterizedTest
+    @CsvSource({
+        "140, 11, 11, BEFORE_GAP",
+        "140, 5, 11, BEFORE_GAP",
+        "140, 31, 61, EXACT",
+        "120, 5, 11, BEFORE_GAP",
+        "120, 15, 15, BEFORE_GAP",
+        "120, 21, 21, EXACT",
+        "120, 31, 31, BEFORE_GAP",
+        "120, 50, 31, BEFORE_GAP",
+        "105, 31, 6, EXACT"
+    })
+    void commitAtTheOriginPassesNoRecordOfEitherHistory(
+            long originOffset, long groupOffset, long expectedOffset, Kind kind) {
+        replaceLostTail();
+        OriginPosition position = new OriginPosition(origin.getTopicId(), 1, originOffset);
+
+        LocalPosition translation = site.translate(translator -> translator.toLocal(COPY, position, null, groupOffset));
+
+        assertThat(translation).isEqualTo(new LocalPosition(expectedOffset, kind));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {120, 140})
+    void commitInACopyThatNeverGotTheLostTailDoesNotPassIt(long originOffset) {
+        replaceLostTail();
+        OriginPosition position = new OriginPosition(origin.getTopicId(), 1, originOffset);
+
+        LocalPosition translation = site.translate(translator -> translator.toLocal(COPY, position, List.of(), 5));
+
+        assertThat(translation).isEqualTo(new LocalPosition(11, Kind.BEFORE_GAP));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {8, 21, 31, 32, 41, 50, 61})
+    void commitInACopyIsExactInAnEqualCopy(long copyOffset) {
+        replaceLostTail();
+        ConvertedCommit commit = convertCommitAfter(COPY, copyOffset, 0);
+
+        LocalPosition translation =
+                site.translate(translator -> translator.toLocal(COPY, commit.position(), commit.gaps(), 5));
+
+        assertThat(translation).isEqualTo(new LocalPosition(copyOffset, Kind.EXACT));
+    }
+
+    @Test
+    void commitAfterALostTailThatEndsWithAMarkerPassesNoReplacement() {
+        recorder.recordProgress(new OriginPosition(origin.getTopicId(), 1, 131));
+        replaceLostTail();
+
+        ConvertedCommit commit = convertCommitAfter(COPY, 31, 0);
+
+        assertThat(translateCommit(ORIGIN, commit).offset()).isEqualTo(110);
+        assertThat(translateCommit(COPY, commit).offset()).isEqualTo(31);
+    }
+
+    @Test
+    void commitThatOvertakesTheDivergencePassesNoLostRecord() {
+        OriginPosition position = new OriginPosition(origin.getTopicId(), 1, 120);
+        long groupOffset = site.translate(translator -> translator.toLocal(COPY, position, null, 11))
+                .offset();
+        replaceLostTail();
+
+        long offset = site.translate(translator -> translator.toLocal(COPY, position, null, groupOffset))
+                .offset();
+
+        KnownBug.expectFailure(
+                "reused-epoch-skips-lost-tail",
+                "but was: 21L",
+                () -> assertThat(offset).isEqualTo(11));
     }
 
     private void replaceLostTail() {

@@ -46,6 +46,17 @@ class StaleLeaderEpochTest extends SyncScenario {
     }
 
     @Test
+    void currentEpochAtItsStartOffsetReachesTheEndOfAnIdleCopy() {
+        appendOriginRecords(110);
+        origin.electLeader();
+
+        ConvertedCommit commit = convertCommitAfter(ORIGIN, 110, 1);
+
+        LocalPosition translation = site.translate(translator -> translator.toLocal(COPY, commit.position(), null, 3));
+        assertThat(translation).isEqualTo(new LocalPosition(11, LocalPosition.Kind.EXACT));
+    }
+
+    @Test
     void staleEpochInACopyTranslatesExactly() {
         copy.electLeader();
         copyRecords(110, 200);

@@ -78,7 +78,7 @@ class UnreportedLostTailTest extends SyncScenario {
     void copyThatIsCutOffPassesNoRecordThatTheEpochMayHaveReplaced(long originOffset, boolean committedAtOrigin) {
         AtomicReference<LocalPosition> translation =
                 watchTranslation(originOffset, committedAtOrigin ? null : List.of(), 3);
-        assertThat(translation).hasValue(new LocalPosition(3, Kind.CLAMPED));
+        assertThat(translation).hasValue(new LocalPosition(3, Kind.UNVALIDATED));
 
         recorder.recordStart(createPosition(104));
         copyNextEpoch(104, 106);
@@ -97,21 +97,6 @@ class UnreportedLostTailTest extends SyncScenario {
 
         copyNextEpoch(112, 125);
         assertThat(translation).hasValue(new LocalPosition(21, Kind.EXACT));
-    }
-
-    /** Workers publish the position of each clamped translation, and the interceptor drops the records before it. */
-    @Test
-    void interceptorAtACopyThatIsCutOffDeliversTheLostTail() {
-        LocalPosition translation = watchTranslation(120, null, 3).get();
-        OriginHeader lostRecord = new OriginHeader(origin.getTopicId(), 0, 104);
-
-        boolean dropped = translation.kind() == Kind.CLAMPED
-                && lostRecord.isBefore(new OriginPosition(origin.getTopicId(), 1, 120));
-
-        KnownBug.expectFailure(
-                "unseen-lost-tail",
-                "lost record is dropped",
-                () -> assertThat(dropped).as("lost record is dropped").isFalse());
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.testing.KnownBug;
 import java.util.Optional;
@@ -32,6 +33,19 @@ class StalledCopyAgeTest {
         commitLogEnd(1);
 
         KnownBug.expectFailure("age-of-position-below-stalled-copy-end", "age from north", this::assertReflectedOrOld);
+    }
+
+    /** The interceptor would drop every record of the copy, including a tail that the election may have replaced. */
+    @Test
+    void positionBeyondAnUnvalidatedEndIsNotPublishedForRecordFilters() {
+        stallCopy();
+        north.findLog(PARTITION).log.electLeader();
+
+        commitLogEnd(1);
+
+        assertThat(east.coordinator.getLog(ClampedPosition.TOPIC, GROUP).getRecordHistory())
+                .last()
+                .matches(record -> record.value() == null, "is a tombstone");
     }
 
     private void stallCopy() {

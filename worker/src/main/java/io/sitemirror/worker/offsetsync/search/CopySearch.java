@@ -4,15 +4,73 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
 import io.sitemirror.worker.offsetsync.map.RetentionLoss;
+import io.sitemirror.worker.offsetsync.map.Segment;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
-/** Finds positions in a validated offset map. A null result means that headers are being read. */
-public record CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
+/**
+ * Finds positions in a validated offset map. A null result means that headers are being read.
+ *
+ * @param minSegmentIndexes the first possible segment of positions that are known to follow a divergence
+ */
+public record CopySearch(
+        OffsetMap map, LocalLog log, HeaderSearch headers, Map<OriginPosition, Integer> minSegmentIndexes) {
+
+    public CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
+        this(map, log, headers, Map.of());
+    }
+
+    /**
+     * Returns a search in which {@code position} follows the lost tails that its commit has passed. A restored origin reuses
+     * their leader epochs and offsets.
+     */
+    public CopySearch withPassedGaps(OriginPosition position, @Nullable List<OriginGap> gaps) {
+        if (gaps == null || gaps.isEmpty()) {
+            return this;
+        }
+        OriginPosition ownDivergence = OriginGap.findDivergence(position, gaps);
+        int minIndex = 0;
+        for (int gapIndex = 0; gapIndex < gaps.size(); gapIndex++) {
+            OriginPosition end = gaps.get(gapIndex).end();
+            int index = findReplacementIndex(gaps.subList(0, gapIndex + 1));
+            if (index < map.segments().size()
+                    && !end.equals(ownDivergence)
+                    && end.topicId().equals(position.topicId())
+                    && end.offset() < position.offset()) {
+                minIndex = Math.max(minIndex, index);
+            }
+        }
+        return minIndex == 0 ? this : new CopySearch(map, log, headers, Map.of(position, minIndex));
+    }
+
+    /** Returns the segment that replaced the lost tail of the last of {@code gaps}, or the number of segments. */
+    int findReplacementIndex(List<OriginGap> gaps) {
+        OriginGap gap = gaps.get(gaps.size() - 1);
+        List<Segment> segments = map.segments();
+        return IntStream.range(1, gap.isLostTail() ? segments.size() : 0)
+                .filter(index ->
+                        segments.get(index).start().topicId().equals(gap.end().topicId())
+                                && segments.get(index).start().offset()
+                                        == gap.end().offset()
+                                && segments.get(index).previousEnd().leaderEpoch()
+                                        >= gap.start().leaderEpoch())
+                // One backup can be restored several times.
+                .skip(gaps.stream()
+                                .filter(other -> other.end().equals(gap.end()))
+                                .count()
+                        - 1)
+                .findFirst()
+                .orElse(segments.size());
+    }
     /**
      * Returns the position after the last known record below {@code offset}, which is at most the map's end. The result
      * is not exact if compaction could have removed a later record below that offset.
@@ -28,13 +86,29 @@ public record CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
         boolean exact = next == null
                 || offset <= split.getUnmappedStartOffset(log.getStartOffset())
                 || next.originOffset() == position.offset();
-        return new ConvertedCommit(position, exact, map.getGapsBefore(offset));
+        return createCommit(split, offset, exact);
     }
 
     /** Converts {@code offset}, given the range with the last record below it. */
     public ConvertedCommit convertOffset(long offset, OffsetRange previous) {
-        return new ConvertedCommit(
-                getOriginPosition(new RangeSplit(previous, previous), offset), true, map.getGapsBefore(offset));
+        return createCommit(new RangeSplit(previous, previous), offset, true);
+    }
+
+    /** A commit between two segments has the gap between them, but its position is in the first. */
+    private ConvertedCommit createCommit(RangeSplit split, long offset, boolean exact) {
+        OriginPosition position = getOriginPosition(split, offset);
+        List<OriginGap> gaps = map.getGapsBefore(offset);
+        OffsetRange previous = split.previous();
+        if (previous != null && !gaps.isEmpty() && OriginGap.findDivergence(position, gaps) == null) {
+            int passedCount = map.getGapsBefore(Math.min(offset, previous.getCopyEndOffset()) - 1)
+                    .size();
+            OriginGap last = gaps.get(gaps.size() - 1);
+            OriginGap tail = new OriginGap(position, last.end());
+            if (passedCount < gaps.size() && last.isLostTail() && tail.isLostTail()) {
+                gaps = Stream.concat(gaps.stream(), Stream.of(tail)).toList();
+            }
+        }
+        return new ConvertedCommit(position, exact, gaps);
     }
 
     private OriginPosition getOriginPosition(RangeSplit split, long offset) {
@@ -155,7 +229,9 @@ public record CopySearch(OffsetMap map, LocalLog log, HeaderSearch headers) {
     /** Returns the first segment of the position's topic that reaches the position, else its last one, else -1. */
     int findSegmentIndex(OriginPosition position) {
         int result = -1;
-        for (int index = 0; index < map.segments().size(); index++) {
+        for (int index = minSegmentIndexes.getOrDefault(position, 0);
+                index < map.segments().size();
+                index++) {
             OriginPosition end = map.getSegmentEnd(index);
             if (end.topicId().equals(position.topicId())) {
                 result = index;

@@ -21,10 +21,14 @@ public final class GapSearch {
     /** The records below this offset are not searched. */
     private final long minOffset;
 
+    /** The commit's position, unless that is known to be in a lost tail. */
+    private final @Nullable OriginPosition unmarkedPosition;
+
     private long firstOffset = NO_RECORD;
     private boolean pending;
 
-    private GapSearch(CopySearch search, long minOffset) {
+    private GapSearch(CopySearch search, long minOffset, @Nullable OriginPosition unmarkedPosition) {
+        this.unmarkedPosition = unmarkedPosition;
         this.minOffset = minOffset;
         this.search = search;
         this.segments = search.map().segments();
@@ -37,18 +41,23 @@ public final class GapSearch {
      */
     public static @Nullable LocalPosition limitTranslation(
             CopySearch search, LocalPosition translation, OriginPosition position, List<OriginGap> gaps) {
-        GapSearch gapSearch = new GapSearch(search, 0);
+        GapSearch gapSearch =
+                new GapSearch(search, 0, OriginGap.findDivergence(position, gaps) == null ? position : null);
         int segmentCount = gapSearch.countSegmentsToSearch(position);
         if (gaps.isEmpty() && segmentCount == 0) {
             return translation;
         }
         List<OriginPosition> readEnds = new ArrayList<>();
-        for (OriginGap gap : gaps) {
+        for (int index = 0; index < gaps.size(); index++) {
+            OriginGap gap = gaps.get(index);
             if (gap.start().topicId().equals(gap.end().topicId())) {
-                gapSearch.searchGap(gap, readEnds);
+                gapSearch.searchGap(gap, readEnds, search.findReplacementIndex(gaps.subList(0, index + 1)));
                 readEnds.add(gap.start());
             } else if (gap.end().offset() > 0 && !resumesFormerTopic(gap, gaps)) {
-                gapSearch.searchGap(new OriginGap(getTopicStart(gap.end().topicId()), gap.end()), readEnds);
+                gapSearch.searchGap(
+                        new OriginGap(getTopicStart(gap.end().topicId()), gap.end()),
+                        readEnds,
+                        gapSearch.segments.size());
             }
         }
         // A topic's end follows all of its other gaps, even one that has the same copy offset and is listed later.
@@ -73,7 +82,7 @@ public final class GapSearch {
                 || translation.offset() <= groupOffset) {
             return translation;
         }
-        GapSearch gapSearch = new GapSearch(search, Math.max(0, groupOffset));
+        GapSearch gapSearch = new GapSearch(search, Math.max(0, groupOffset), position);
         int segmentCount = gapSearch.countSegmentsToSearch(position);
         // Another topic between two segments of this one was lost in a restore, like a tail.
         boolean topicStarted = false;
@@ -85,6 +94,33 @@ public final class GapSearch {
             }
         }
         return gapSearch.getResult(translation);
+    }
+
+    /**
+     * Returns {@code translation}, unless {@code position} names a record both in a lost tail and in its replacement. The group
+     * then stays at {@code groupOffset}, between the starts of the two.
+     */
+    public static @Nullable LocalPosition limitAmbiguousTranslation(
+            CopySearch search, LocalPosition translation, OriginPosition position, long groupOffset) {
+        if (search.map().segments().size() < 2 || translation.offset() == groupOffset) {
+            return translation;
+        }
+        GapSearch gapSearch = new GapSearch(search, 0, position);
+        int index = search.findSegmentIndex(position);
+        for (int laterIndex = index + 1; index >= 0 && laterIndex < gapSearch.segments.size(); laterIndex++) {
+            Segment later = gapSearch.segments.get(laterIndex);
+            boolean awaitsRecord = later.copyOffset() >= search.map().getRecordsEndOffset()
+                    && new OriginGap(position, later.start()).isLostTail();
+            if (precedesDivergence(position, later)
+                    && (awaitsRecord || gapSearch.mayBeInReplacement(position, laterIndex))) {
+                long tailOffset = gapSearch.findUnreadRecord(later.start(), index);
+                long offset = Math.min(
+                        Math.max(groupOffset, tailOffset),
+                        gapSearch.segments.get(index + 1).copyOffset());
+                return gapSearch.pending ? null : search.log().createPosition(offset, LocalPosition.Kind.BEFORE_GAP);
+            }
+        }
+        return gapSearch.pending ? null : translation;
     }
 
     /** Returns whether {@code gap} returns to the position at which an earlier one of {@code gaps} left its topic. */
@@ -134,7 +170,7 @@ public final class GapSearch {
     }
 
     /** Finds a record that retention removed, or one of a lost tail, of which this copy may not have learned yet. */
-    private void searchGap(OriginGap gap, List<OriginPosition> earlierReadEnds) {
+    private void searchGap(OriginGap gap, List<OriginPosition> earlierReadEnds, int endIndex) {
         if (gap.start().leaderEpoch() < 0 && gap.start().equals(gap.end())) {
             // The stream restarted at its start position, so no epoch has ended here.
             return;
@@ -146,7 +182,7 @@ public final class GapSearch {
                         gap.end().offset())
                 : new OriginPosition(gap.end().topicId(), gap.start().leaderEpoch(), Long.MAX_VALUE);
         int firstIndex = search.findSegmentIndex(gap.start());
-        for (int index = firstIndex; index >= 0 && index < segments.size(); index++) {
+        for (int index = firstIndex; index >= 0 && index < endIndex; index++) {
             if (segments.get(index).start().topicId().equals(end.topicId())) {
                 long offset =
                         Math.max(findUnreadRecord(gap.start(), index), findUnreachedRecord(index, earlierReadEnds));
@@ -168,7 +204,9 @@ public final class GapSearch {
                 for (int laterIndex = search.findSegmentIndex(end); laterIndex > index; laterIndex--) {
                     Segment later = segments.get(laterIndex);
                     if (hasTopicId(laterIndex, topicId)
-                            && !(hasTopicId(laterIndex - 1, topicId) && precedesDivergence(end, later))) {
+                            && !(hasTopicId(laterIndex - 1, topicId)
+                                    && precedesDivergence(end, later)
+                                    && !mayBeInReplacement(end, laterIndex))) {
                         sharedEndOffset =
                                 Math.min(sharedEndOffset, later.start().offset());
                     }
@@ -194,6 +232,18 @@ public final class GapSearch {
         return segment.start().leaderEpoch() >= 0
                 && position.leaderEpoch() >= 0
                 && position.leaderEpoch() <= segment.previousEnd().leaderEpoch();
+    }
+
+    /** Returns whether {@code position} follows a record of a segment, as it does if a restored origin reuses its leader epoch. */
+    private boolean mayBeInReplacement(OriginPosition position, int segmentIndex) {
+        if (!position.equals(unmarkedPosition) || !hasTopicId(segmentIndex, position.topicId())) {
+            return false;
+        }
+        SplitQuery.AtOriginPosition query = search.createQuery(position, segmentIndex);
+        RangeSplit split = search.findSplit(query);
+        pending |= split == null;
+        OffsetRange previous = split == null ? null : split.previous();
+        return previous != null && previous.getCopyEndOffset() > query.segmentStartOffset();
     }
 
     /** Returns the offset of a segment's first retained record after {@code position}, or {@link #NO_RECORD}. */

@@ -238,7 +238,11 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
                 ? commit
                 : commit.addPassedLosses(
                         GapInheritance.findLosses(commit.position().topicId(), previous.get()));
-        return addInitialGap(result, map, previous).markLostTail(map.getGapsBefore(Long.MAX_VALUE));
+        result = addInitialGap(result, map, previous);
+        if (result.position().topicId().equals(originTopicId)) {
+            result = GapInheritance.addUncopiedTopics(result, map, previous.get());
+        }
+        return result.markLostTail(map.getGapsBefore(Long.MAX_VALUE));
     }
 
     /** A group that had no position before the copy's start has chosen its own start, and has skipped nothing. */
@@ -299,11 +303,14 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     @Override
     @Nullable
     LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
-        CopySearch currentSearch = getSearch();
-        LocalPosition result = currentSearch == null
-                ? null
-                : currentSearch.findLocalPosition(position, isLaterIncarnation(position, gaps, currentSearch.map()));
-        if (currentSearch == null || result == null) {
+        CopySearch validatedSearch = getSearch();
+        if (validatedSearch == null) {
+            return null;
+        }
+        CopySearch currentSearch = validatedSearch.withPassedGaps(position, gaps);
+        LocalPosition result =
+                currentSearch.findLocalPosition(position, isLaterIncarnation(position, gaps, currentSearch.map()));
+        if (result == null) {
             return null;
         }
         if (needsAdoptedRecords(position, result)) {
@@ -315,11 +322,22 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         }
         if (endValidation.mayEndInLostTail(currentSearch.map(), position)
                 && groupOffset >= 0
-                && groupOffset < currentSearch.map().getRecordsEndOffset()) {
-            result = log.createPosition(Math.min(groupOffset, result.offset()), LocalPosition.Kind.CLAMPED);
+                && Math.max(groupOffset, log.getStartOffset())
+                        < currentSearch.map().getRecordsEndOffset()) {
+            result = log.createPosition(Math.min(groupOffset, result.offset()), LocalPosition.Kind.UNVALIDATED);
         }
-        if (result.kind() == LocalPosition.Kind.CLAMPED) {
+        if (result.isBeyondCopy()) {
             tailProbe.startPolling();
+        }
+        if (groupOffset != -1 && OriginGap.findDivergence(position, gaps) == null) {
+            result = GapSearch.limitAmbiguousTranslation(currentSearch, result, position, Math.max(0, groupOffset));
+            if (result == null) {
+                return null;
+            }
+            if (result.kind() == LocalPosition.Kind.BEFORE_GAP && endsWithEmptySegment(currentSearch.map())) {
+                // The first record of the last segment shows whether its leader epoch is reused.
+                requestNotification();
+            }
         }
         return gaps == null
                 ? GapSearch.limitOriginTranslation(currentSearch, result, position, groupOffset)
@@ -347,6 +365,11 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             });
         }
         return groupOffset > checkedGroupOffset;
+    }
+
+    private static boolean endsWithEmptySegment(OffsetMap map) {
+        return map.findSegmentIndex(map.getRecordsEndOffset() - 1)
+                < map.segments().size() - 1;
     }
 
     /** While the origin is unreachable, only a commit's gaps show that its topic has replaced the copy's last one. */

@@ -3,6 +3,7 @@ package io.sitemirror.worker.offsetsync.translation;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -39,13 +40,40 @@ final class GapInheritance {
 
     static ConvertedCommit addGaps(ConvertedCommit commit, long logStartOffset, List<ConvertedCommit> previous) {
         Uuid topicId = commit.position().topicId();
-        if (previous.stream()
-                .allMatch(other -> other.position().topicId().equals(topicId)
-                        && (other.gaps() == null || other.gaps().isEmpty()))) {
+        if (hasNoGaps(topicId, previous)) {
             return commit;
         }
         List<OriginGap> gaps = new GapInheritance(topicId, logStartOffset, previous).findGaps();
         return gaps.isEmpty() ? commit : new ConvertedCommit(commit.position(), commit.exact(), gaps);
+    }
+
+    /** Adds to a commit in a copy what the group has read of the former incarnations that {@code map} lacks. */
+    static ConvertedCommit addUncopiedTopics(ConvertedCommit commit, OffsetMap map, List<ConvertedCommit> previous) {
+        Uuid topicId = commit.position().topicId();
+        if (hasNoGaps(topicId, previous)) {
+            return commit;
+        }
+        // A copy that is cut off has not heard of a later incarnation.
+        List<ConvertedCommit> earlier = previous.stream()
+                .filter(other -> other.position().topicId().equals(topicId) || other.findTopicEnd(topicId) == null)
+                .toList();
+        List<OriginGap> gaps = new GapInheritance(topicId, 0, earlier).findGaps();
+        ConvertedCommit result = commit;
+        for (int index = gaps.size() - 1; index >= 0; index--) {
+            Uuid formerId = gaps.get(index).start().topicId();
+            if (!formerId.equals(topicId)
+                    && map.segments().stream()
+                            .noneMatch(segment -> segment.start().topicId().equals(formerId))) {
+                result = result.prependGap(gaps.get(index));
+            }
+        }
+        return result;
+    }
+
+    private static boolean hasNoGaps(Uuid topicId, List<ConvertedCommit> previous) {
+        return previous.stream()
+                .allMatch(other -> other.position().topicId().equals(topicId)
+                        && (other.gaps() == null || other.gaps().isEmpty()));
     }
 
     /** Returns the losses that {@code previous} have passed, for a copy whose own losses are not known yet. */

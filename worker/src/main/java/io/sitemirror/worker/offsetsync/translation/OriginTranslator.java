@@ -50,7 +50,7 @@ final class OriginTranslator extends PartitionTranslator {
         if (epochStart == null) {
             return null;
         }
-        if (leaderEpoch >= 0 && offset >= epochStart.offset()) {
+        if (leaderEpoch >= 0 && (offset > epochStart.offset() || epochStart.offset() == 0)) {
             return new OriginPosition(getPartition().topicId(), leaderEpoch, offset);
         }
         long clampedOffset = log.clampToEnd(offset);

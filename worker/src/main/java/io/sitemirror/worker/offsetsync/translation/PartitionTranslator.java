@@ -125,8 +125,13 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     final @Nullable LocalPosition toLocal(OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
         prepareQuery();
         LocalPosition result = log.isLoaded() ? findLocalPosition(position, gaps, groupOffset) : null;
-        resultPending |= result == null || result.kind() == LocalPosition.Kind.CLAMPED;
+        resultPending |= result == null || result.isBeyondCopy();
         return result;
+    }
+
+    /** Notifies the listener of the next change, although no result is null or clamped. */
+    final void requestNotification() {
+        resultPending = true;
     }
 
     final void onMetadataUpdate() {

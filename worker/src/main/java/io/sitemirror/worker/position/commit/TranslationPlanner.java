@@ -53,6 +53,10 @@ public final class TranslationPlanner {
             long replacedRecordOffset) {
         @Nullable
         public OriginPosition getUnclamped() {
+            if (local.kind() == LocalPosition.Kind.UNVALIDATED) {
+                // With this checkpoint, a record filter would drop a lost tail as processed.
+                return position.getUnclamped();
+            }
             boolean isClamped = local.kind() == LocalPosition.Kind.CLAMPED
                     && checkpoint.version().kind() == CheckpointVersion.Kind.COMMIT;
             return isClamped && !position.mergeVersions().isIndependent() ? checkpoint.position() : null;
@@ -192,6 +196,10 @@ public final class TranslationPlanner {
         }
         boolean isSeed = write.checkpoint().version().kind() == CheckpointVersion.Kind.SEED;
         write.position().setSeedTranslated(isSeed);
+        summary.setUnvalidated(
+                write.position(),
+                write.local().kind() == LocalPosition.Kind.UNVALIDATED
+                        && write.checkpoint().version().kind() == CheckpointVersion.Kind.COMMIT);
         summary.setState(
                 write.position(),
                 isSeed ? TranslationState.SEEDED : toState(write.local()),
@@ -349,7 +357,7 @@ public final class TranslationPlanner {
     private static TranslationState toState(LocalPosition local) {
         return switch (local.kind()) {
             case EXACT -> TranslationState.EXACT;
-            case CLAMPED -> TranslationState.CLAMPED;
+            case CLAMPED, UNVALIDATED -> TranslationState.CLAMPED;
             case RAISED -> TranslationState.RAISED;
             case DIVERGED, BEFORE_GAP -> TranslationState.DIVERGED;
         };

@@ -165,7 +165,16 @@ final class TranslationSelector {
                         .rewinds()
                         .equals(other.version().lineage().rewinds())
                 && (gaps == null || gaps.isEmpty())
-                && checkpoint.isAtOrAfter(other);
+                && checkpoint.isAtOrAfter(other)
+                && !followsLostTail(other);
+    }
+
+    /** Such a position can have a lower offset in the same leader epoch than one in that tail. */
+    private static boolean followsLostTail(Checkpoint checkpoint) {
+        List<OriginGap> gaps = checkpoint.version().details().gaps();
+        return gaps != null
+                && gaps.stream().anyMatch(OriginGap::isLostTail)
+                && OriginGap.findDivergence(checkpoint.position(), gaps) == null;
     }
 
     /** Translates {@code latest} or, while that is pending, an earlier checkpoint of its version. */
@@ -185,7 +194,7 @@ final class TranslationSelector {
         if (local != null && latest.version().kind() == CheckpointVersion.Kind.SEED) {
             position.setSeedTranslated(true);
         }
-        position.recordLookup(local != null && local.kind() == LocalPosition.Kind.CLAMPED, pending);
+        position.recordLookup(local != null && local.isBeyondCopy(), pending);
         if (pending != null || position.isClamped()) {
             state.suspendPosition(position);
         }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.model;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,11 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
         if (version.getRun() <= former.getRun() && former.lineage().includes(version.lineage())) {
             boolean reached = previous.isAtOrAfter(this)
                     && version.details().exact()
+                    // The replacement of a lost tail can have lower offsets in the same leader epoch.
+                    && (position.equals(previous.position)
+                            || OriginGap.findDivergence(
+                                            previous.position, former.details().gaps())
+                                    == null)
                     && Objects.equals(version.details().gaps(), former.details().gaps());
             if (version.getRun() < former.getRun()
                     && (reached || !version.lineage().includes(former.lineage()))) {

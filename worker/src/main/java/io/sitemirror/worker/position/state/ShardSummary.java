@@ -32,7 +32,14 @@ public final class ShardSummary {
         /** The positions that lack their translation, with the time since when, oldest first. */
         public final Map<PositionState, Long> pendingSinceNanos = new LinkedHashMap<>();
 
+        /** The same, unordered, for the clamped positions that stay below the copy's end until the origin validates it. */
+        private final Map<PositionState, Long> unvalidatedSinceNanos = new LinkedHashMap<>();
+
         public long clampedCount;
+
+        public long getOldestUnvalidatedNanos() {
+            return unvalidatedSinceNanos.values().stream().reduce(Long.MAX_VALUE, Math::min);
+        }
 
         public long getOldestPendingNanos() {
             return pendingSinceNanos.isEmpty()
@@ -79,6 +86,22 @@ public final class ShardSummary {
 
     public void setPending(PositionState position) {
         changeState(position, TranslationState.PENDING, position.getSource());
+    }
+
+    /** Records whether a translation that is being confirmed stays below an unvalidated end of the copy. */
+    public void setUnvalidated(PositionState position, boolean unvalidated) {
+        if (!unvalidated) {
+            sources.values().forEach(figures -> figures.unvalidatedSinceNanos.remove(position));
+            return;
+        }
+        for (CheckpointVersion version : position.getVersions()) {
+            if (!version.passive()) {
+                SourceFigures figures = getFigures(version.site());
+                figures.unvalidatedSinceNanos.putIfAbsent(
+                        position,
+                        figures.pendingSinceNanos.getOrDefault(position, translatedNanos.applyAsLong(version.site())));
+            }
+        }
     }
 
     public void reportRejection(PositionState position, String source, KafkaException error) {
@@ -147,6 +170,9 @@ public final class ShardSummary {
         }
         previousFigures.clampedCount -= previous == TranslationState.CLAMPED ? 1 : 0;
         figures.clampedCount += state == TranslationState.CLAMPED ? 1 : 0;
+        if (state != TranslationState.CLAMPED && state != TranslationState.PENDING) {
+            setUnvalidated(position, false);
+        }
         // A rejection concerns one group, so it is a problem and does not raise the age of all.
         if (state == TranslationState.PENDING) {
             // Until the lookups complete, the checkpoint of any site may turn out to be the current one.

@@ -1,0 +1,27 @@
+# After an offline restore, exact positions skipped or repeated a lost tail
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** An origin was restored, and reused the leader epoch and offsets of 300 lost records. A group that read past them at the origin skipped them in a copy. Another, which had read them
+and 250 new records in one copy, repeated the 250 in the other. `failover` called both exact.
+
+**Cause.** Five places took leader epoch and offset for a record's identity.
+
+| Place | Fix |
+|---|---|
+| A position in the tail's epoch counted as having read the tail | Not if it can follow a record of the replacement |
+| The first segment with a position's coordinates was taken | A commit that has passed the divergence is searched after it. One without that evidence keeps the group's offset, and is `diverged`. |
+| The search for a longer tail continued into the replacement, and held a group there for good | It ends at the replacement |
+| A step from the tail's end into the replacement looked like a loss of commits, or like an earlier position than another site's | `Checkpoint.recoverFrom` and `TranslationSelector` read the gaps |
+| A commit at the end of a tail that ends with a marker looked like one in the replacement, which the origin then skipped | It gets its point of divergence |
+
+**Rejected.** Taking a commit below the group's offset for one in the replacement. That offset can come from another site, and the stale commit would then skip the replacement.
+
+**Wrong guess.** Holding every position while the replacement has no record yet failed 7 of 1,000 seeds of `TranslationSimulationTest`, in which an idle origin had an unclean election.
+
+**Tests.** `ReusedLeaderEpochTest`, `CheckpointTest`.
+
+**Cost.** A commit at the origin within the lost offsets repeats the replacement until the group has passed them.
+
+**Open.** A commit that arrives before the copy has found the divergence is still translated into the tail. Nothing at the target differs from a commit before the restore.
+`ReusedLeaderEpochTest.commitThatOvertakesTheDivergencePassesNoLostRecord` is expected to fail; no fix was attempted.
