@@ -61,6 +61,6 @@ public final class WarmUp {
         return sample.flows().stream()
                         .allMatch(flow ->
                                 flow.activePartitionCount() + flow.blockedPartitionCount() >= flow.partitionCount())
-                && sample.checkpoints().stream().allMatch(source -> source.ageMs() <= sinceHandoverMs);
+                && sample.checkpoints().stream().allMatch(source -> source.computeImportAgeMs() <= sinceHandoverMs);
     }
 }

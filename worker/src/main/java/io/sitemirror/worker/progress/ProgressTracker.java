@@ -4,6 +4,7 @@ import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.progress.ProgressKey.Kind;
+import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.StoredAges;
 import io.sitemirror.worker.status.WorkerSample;
 import java.util.ArrayList;
@@ -58,10 +59,7 @@ final class ProgressTracker {
                         .map(flow -> flow.withLag(update.continueAge(
                                 Kind.RECORDS, flow.origin(), flow.lagMs(), !flow.initialCopyPending())))
                         .toList(),
-                sample.checkpoints().stream()
-                        .map(source -> source.withAge(update.continueAge(
-                                Kind.POSITIONS, source.source(), source.ageMs(), source.initialImportComplete())))
-                        .toList(),
+                sample.checkpoints().stream().map(update::continueAge).toList(),
                 sample.traffic(),
                 sample.unsent(),
                 update.findStoredAges());
@@ -92,6 +90,11 @@ final class ProgressTracker {
             this.assignment = assignment;
             this.previous = previous;
             this.nowMs = nowMs;
+        }
+
+        CheckpointStatus continueAge(CheckpointStatus status) {
+            long ageMs = continueAge(Kind.POSITIONS, status.source(), status.ageMs(), status.initialImportComplete());
+            return status.validationDelayMs() > 0 ? status.withValidationAge(ageMs) : status.withAge(ageMs);
         }
 
         long continueAge(Kind kind, String remoteSite, long measuredAgeMs, boolean caughtUp) {

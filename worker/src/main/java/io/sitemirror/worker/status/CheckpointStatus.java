@@ -9,6 +9,7 @@ package io.sitemirror.worker.status;
  * @param translatedPositions positions committed since the worker started
  * @param ageMs time since all commits at {@code source} were last known to be translated; it rises while nothing arrives
  * @param initialImportComplete whether the state of {@code source} was translated once since the worker started
+ * @param validationDelayMs the part of {@code ageMs} that is due to clamped positions which wait for a copy's next record
  */
 public record CheckpointStatus(
         String source,
@@ -17,8 +18,44 @@ public record CheckpointStatus(
         int conflictCount,
         long translatedPositions,
         long ageMs,
-        boolean initialImportComplete) {
+        boolean initialImportComplete,
+        long validationDelayMs) {
+
+    public CheckpointStatus(
+            String source,
+            int groupCount,
+            long clampedPositionCount,
+            int conflictCount,
+            long translatedPositions,
+            long ageMs,
+            boolean initialImportComplete) {
+        this(
+                source,
+                groupCount,
+                clampedPositionCount,
+                conflictCount,
+                translatedPositions,
+                ageMs,
+                initialImportComplete,
+                0);
+    }
+
+    /** Returns the age without {@code validationDelayMs}, which can last for a whole outage of an origin. */
+    public long computeImportAgeMs() {
+        return ageMs - validationDelayMs;
+    }
+
+    /** Raises the age to at least {@code validationAgeMs}, and keeps the import age. */
+    public CheckpointStatus withValidationAge(long validationAgeMs) {
+        long increaseMs = Math.max(0, validationAgeMs - ageMs);
+        return withAge(ageMs + increaseMs, validationDelayMs + increaseMs);
+    }
+
     public CheckpointStatus withAge(long newAgeMs) {
+        return withAge(newAgeMs, validationDelayMs);
+    }
+
+    private CheckpointStatus withAge(long newAgeMs, long newValidationDelayMs) {
         return new CheckpointStatus(
                 source,
                 groupCount,
@@ -26,6 +63,7 @@ public record CheckpointStatus(
                 conflictCount,
                 translatedPositions,
                 newAgeMs,
-                initialImportComplete);
+                initialImportComplete,
+                newValidationDelayMs);
     }
 }

@@ -53,7 +53,7 @@ public final class Readiness {
         long maxCheckpointAgeMs = 0;
         for (CheckpointStatus checkpoint : status.checkpoints()) {
             if (!excludedSites.contains(checkpoint.source()) && checkPositions(checkpoint)) {
-                maxCheckpointAgeMs = Math.max(maxCheckpointAgeMs, checkpoint.ageMs());
+                maxCheckpointAgeMs = Math.max(maxCheckpointAgeMs, checkpoint.computeImportAgeMs());
             }
         }
         for (SiteStatus.Flow flow : status.flows()) {
@@ -108,8 +108,8 @@ public final class Readiness {
                 && status.peers().stream()
                         .noneMatch(peer -> peer.site().equals(flow.origin()) && peer.connectionCount() > 0)
                 && status.checkpoints().stream()
-                        .anyMatch(checkpoint ->
-                                checkpoint.source().equals(flow.origin()) && checkpoint.ageMs() > STALL_TIMEOUT_MS);
+                        .anyMatch(checkpoint -> checkpoint.source().equals(flow.origin())
+                                && checkpoint.computeImportAgeMs() > STALL_TIMEOUT_MS);
     }
 
     private void checkWorkers(List<SiteStatus.Worker> workers) {
@@ -148,11 +148,13 @@ public final class Readiness {
 
     /** Returns whether the positions are current. */
     private boolean checkPositions(CheckpointStatus checkpoint) {
-        if (checkpoint.initialImportComplete() && checkpoint.ageMs() <= SiteStatus.MAX_CHECKPOINT_AGE_MS) {
+        if (checkpoint.initialImportComplete() && checkpoint.computeImportAgeMs() <= SiteStatus.MAX_CHECKPOINT_AGE_MS) {
             return true;
         }
         failures.add("Positions from " + checkpoint.source() + " are "
-                + (checkpoint.initialImportComplete() ? checkpoint.ageMs() / 1000 + " s old." : "not imported yet."));
+                + (checkpoint.initialImportComplete()
+                        ? checkpoint.computeImportAgeMs() / 1000 + " s old."
+                        : "not imported yet."));
         return false;
     }
 

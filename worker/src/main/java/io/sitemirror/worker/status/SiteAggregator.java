@@ -143,15 +143,16 @@ public final class SiteAggregator {
         long storedAgeMs = findUnreportedAge(StoredAges::positionsMs, source).orElse(0);
         boolean ageKnown = storedAgeMs != Long.MAX_VALUE;
         return new CheckpointStatus(
-                source,
-                (int) checkpoints.getSum(CheckpointStatus::groupCount),
-                checkpoints.getSum(CheckpointStatus::clampedPositionCount),
-                (int) checkpoints.getSum(CheckpointStatus::conflictCount),
-                checkpoints.getSum(CheckpointStatus::translatedPositions),
-                Math.max(checkpoints.getMax(CheckpointStatus::ageMs), ageKnown ? storedAgeMs : 0),
-                ageKnown
-                        && checkpoints.getCurrent().findAny().isPresent()
-                        && checkpoints.getCurrent().allMatch(CheckpointStatus::initialImportComplete));
+                        source,
+                        (int) checkpoints.getSum(CheckpointStatus::groupCount),
+                        checkpoints.getSum(CheckpointStatus::clampedPositionCount),
+                        (int) checkpoints.getSum(CheckpointStatus::conflictCount),
+                        checkpoints.getSum(CheckpointStatus::translatedPositions),
+                        Math.max(checkpoints.getMax(CheckpointStatus::computeImportAgeMs), ageKnown ? storedAgeMs : 0),
+                        ageKnown
+                                && checkpoints.getCurrent().findAny().isPresent()
+                                && checkpoints.getCurrent().allMatch(CheckpointStatus::initialImportComplete))
+                .withValidationAge(checkpoints.getMax(CheckpointStatus::ageMs));
     }
 
     private SiteStatus.Peer aggregatePeer(String peerSite) {

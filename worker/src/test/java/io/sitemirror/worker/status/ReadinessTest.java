@@ -45,6 +45,18 @@ class ReadinessTest {
     }
 
     @Test
+    void positionBelowAnUnvalidatedCopyEndRaisesTheAgeAndDelaysNoOtherGroup() {
+        WorkerSample current = createSample(new CatchUpStatus(0, 60_000, 0), 900, 1);
+        CheckpointStatus delayed = current.checkpoints().get(0).withValidationAge(90_000);
+
+        SiteStatus status = aggregateSamples(
+                current, new WorkerSample(0, current.flows(), List.of(delayed), current.traffic(), List.of()));
+
+        assertThat(status.checkpoints().get(0).ageMs()).isEqualTo(90_000);
+        assertThat(new Readiness(status, List.of(), Set.of()).getFailures()).isEmpty();
+    }
+
+    @Test
     void waitsForAWorkerThatReportsNoFlowYet() {
         WorkerSample current = createSample(new CatchUpStatus(0, 60_000, 0), 900, 1);
         WorkerSample starting = new WorkerSample(0, List.of(), current.checkpoints(), List.of(), List.of());
