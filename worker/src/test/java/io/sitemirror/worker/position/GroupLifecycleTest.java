@@ -68,6 +68,19 @@ class GroupLifecycleTest extends CommitScenario {
         assertPositions(-1, 0, 0);
     }
 
+    /** With null gaps, a seed translates to the start of the topic's last incarnation, and with none to the log start. */
+    @Test
+    void seedInACopyHasPassedNoFormerIncarnation() {
+        runConsumer(harbor, ORIGIN, 200);
+
+        assertThat(getRunningShards(north).stream()
+                        .flatMap(shard -> shard.state.getPositions(north.getPartition("east")).stream())
+                        .map(position -> position.findCheckpoint("harbor")
+                                .toConvertedCommit()
+                                .gaps()))
+                .containsExactly(List.of());
+    }
+
     @Test
     void seedOfARecreatedTopicStaysBeforeTheUnreadRecordsOfItsCopies() {
         runConsumer(north, "east", 7);

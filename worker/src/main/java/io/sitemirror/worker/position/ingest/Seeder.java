@@ -6,6 +6,7 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.CommitDetails;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.state.GroupState;
@@ -86,6 +87,7 @@ final class Seeder {
         groups.forEach(group -> seedGroup(group, previousPartitionCounts, topicsByPattern));
         groups.forEach(group -> addPresumedSeeds(group, /* subscribed= */ true));
         groups.forEach(group -> addPresumedSeeds(group, /* subscribed= */ false));
+        groups.forEach(state::exportLastCommitTime);
         groups.forEach(onSeeded);
     }
 
@@ -432,10 +434,16 @@ final class Seeder {
                         || (reason == Reason.ASSIGNED && hasRecentCommit(group, partition.topic())))) {
             state.addLogEndSeed(position, version);
         } else {
-            state.setLocalCheckpoint(
-                    position,
-                    new Checkpoint(version, new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0), ""));
+            OriginPosition start = new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0);
+            state.setLocalCheckpoint(position, new Checkpoint(markCopy(version, partition), start, ""));
         }
+    }
+
+    /** A position in a copy that has passed no gap precedes the records of the topic's former incarnations. */
+    private CheckpointVersion markCopy(CheckpointVersion seed, TopicPartition partition) {
+        return state.getScope().isOrigin(partition)
+                ? seed
+                : state.internVersion(seed.withDetails(new CommitDetails(null, true, List.of())));
     }
 
     private boolean hasRecentCommit(GroupState group, String topic) {

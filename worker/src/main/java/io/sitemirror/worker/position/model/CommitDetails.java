@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param foreign whether another replicator has probably made the commit, so that any site's own commit is better
  * @param statefulStreams whether the committing site has state topics of the group, which other sites may not see
  * @param topicDeleted whether the checkpoint is retired, and its origin has deleted the topic
- * @param lastCommitTimeMs when the group last committed at the site, or 0. Only a deletion has it, and a stopped run that
- *     was concurrent with another site's. It orders no offsets
+ * @param lastCommitTimeMs when the group last committed at the site, or 0. Only a run that has ended has it.
+ *     It orders no offsets
  */
 public record CommitDetails(
         @Nullable List<String> patterns,

@@ -3,9 +3,12 @@ package io.sitemirror.worker.position.state;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ final class ActiveSiteTracker {
     private static final long MAX_CLOCK_ERROR_MS = 8_000;
 
     private final Map<String, Long> clockOffsetsMs = new HashMap<>();
+    private final Set<GroupState> concurrentGroups = new HashSet<>();
     private final ShardState state;
 
     ActiveSiteTracker(ShardState state) {
@@ -36,22 +40,52 @@ final class ActiveSiteTracker {
             position.group.setLastCommitTimeMs(state.getCurrentTimeMillis());
         }
         if (!position.group.isLastActiveSite() && !isContinuedElsewhere(position)) {
-            setLastActiveSite(position.group, true);
-            position.group.positions.values().stream()
-                    .filter(PositionState::isImported)
-                    .forEach(state.positionsToTranslate::add);
+            markLastActiveSite(position.group);
         }
+    }
+
+    private void markLastActiveSite(GroupState group) {
+        group.laterSites = List.of();
+        setLastActiveSite(group, true);
+        group.positions.values().stream().filter(PositionState::isImported).forEach(state.positionsToTranslate::add);
+    }
+
+    private void addLaterSite(GroupState group, String site) {
+        if ((group.isLastActiveSite() || !group.laterSites.isEmpty()) && !group.laterSites.contains(site)) {
+            group.laterSites =
+                    Stream.concat(group.laterSites.stream(), Stream.of(site)).toList();
+        }
+        setLastActiveSite(group, false);
     }
 
     /** Records that {@code checkpoint} of another site has replaced {@code previous}. */
     void recordRemoteChange(PositionState position, @Nullable Checkpoint previous, Checkpoint checkpoint) {
         CheckpointVersion version = checkpoint.version();
-        if (version.kind() == CheckpointVersion.Kind.COMMIT) {
-            exportLastCommitTime(position, version.site());
+        GroupState group = position.group;
+        // After a takeover, it is unknown what the other site had received.
+        if (version.kind() == CheckpointVersion.Kind.COMMIT
+                && (group.getLastCommitTimeMs() == 0
+                        || group.commitTimestampMs + MAX_IMPORT_DELAY_MS > state.getSilenceStartMs(version.site()))) {
+            concurrentGroups.add(group);
+            state.groupsToSeed.add(group);
+        }
+        boolean endedEarlier = isAfter(
+                group.commitTimestampMs,
+                toLocalTime(version.site(), version.details().lastCommitTimeMs()));
+        if (endedEarlier && group.laterSites.contains(version.site())) {
+            group.laterSites = group.laterSites.stream()
+                    .filter(site -> !site.equals(version.site()))
+                    .toList();
+            if (group.laterSites.isEmpty()) {
+                markLastActiveSite(group);
+            }
         }
         if (version.passive()
                 || (version.kind() == CheckpointVersion.Kind.SEED && !position.lacksRewind(version.lineage()))) {
             return;
+        }
+        if (previous != null && exposesOlderCommit(position, previous, checkpoint)) {
+            state.adoptCommittedOffset(position);
         }
         if (version.kind() == CheckpointVersion.Kind.RETIRED && mayHaveRunAfter(position.group, version)) {
             // That site has removed the group without knowing that it went on here.
@@ -61,11 +95,8 @@ final class ActiveSiteTracker {
             return;
         }
         boolean newRun = previous == null || previous.version().getRun() != version.getRun();
-        if (previous == null || newRun || !previous.position().equals(checkpoint.position())) {
-            setLastActiveSite(position.group, false);
-        }
-        if (!position.group.isLastActiveSite() && isLastRunLocal(position.group, version)) {
-            setLastActiveSite(position.group, true);
+        if (!endedEarlier && (previous == null || newRun || !previous.position().equals(checkpoint.position()))) {
+            addLaterSite(group, version.site());
         }
         // Without a local commit, an advance cannot be a late one of the run that the local members continue.
         if (newRun || (!position.group.hasMovedAway() && position.isSubscribed() && !position.group.hasOwnCommit())) {
@@ -95,21 +126,21 @@ final class ActiveSiteTracker {
                 && previous.position().equals(checkpoint.position());
     }
 
-    /** Tells the other sites when the group stopped here, if its commit outranks one that {@code site} made unseen. */
-    private void exportLastCommitTime(PositionState changed, String site) {
-        GroupState group = changed.group;
-        if (!changed.hasOwnCommit()
-                || !isAfter(state.getCurrentTimeMillis(), group.commitTimestampMs)
-                || (state.getSilenceStartMs(site) == Long.MAX_VALUE && group.getLastCommitTimeMs() != 0)
-                || findCommitWithoutTime(changed) == null) {
+    /** Returns {@code version} with the time at which the group stopped committing here. */
+    CheckpointVersion addCommitTime(GroupState group, CheckpointVersion version) {
+        return version.withDetails(version.details().withLastCommitTime(group.commitTimestampMs));
+    }
+
+    /** Tells the other sites when the group stopped here, if one of them may have run it without knowing that. */
+    void exportLastCommitTime(GroupState group) {
+        if (!concurrentGroups.remove(group) || !isAfter(state.getCurrentTimeMillis(), group.commitTimestampMs)) {
             return;
         }
         for (PositionState position : group.positions.values()) {
             Checkpoint own = findCommitWithoutTime(position);
             if (own != null) {
-                CheckpointVersion version =
-                        own.version().withDetails(own.version().details().withLastCommitTime(group.commitTimestampMs));
-                state.setLocalCheckpoint(position, own.withVersion(state.internVersion(version)));
+                state.setLocalCheckpoint(
+                        position, own.withVersion(state.internVersion(addCommitTime(group, own.version()))));
             }
         }
     }
@@ -124,6 +155,23 @@ final class ActiveSiteTracker {
                         && current.version().details().lastCommitTimeMs() == 0
                 ? current
                 : null;
+    }
+
+    /** Returns whether a former site has retired the offset in use here, and a commit that it had passed would replace it. */
+    private static boolean exposesOlderCommit(PositionState position, Checkpoint previous, Checkpoint checkpoint) {
+        if (checkpoint.version().kind() != CheckpointVersion.Kind.RETIRED
+                || !position.group.isLastActiveSite()
+                || !position.hasExactTranslation()
+                || !position.getSource().equals(checkpoint.getSite())
+                || !previous.position().equals(checkpoint.position())) {
+            return false;
+        }
+        Checkpoint current = position.mergeVersions().findCurrentCommit(position.getCheckpoints());
+        return current != null
+                && !current.isAtOrAfter(checkpoint)
+                && !position.lacksRewind(CheckpointVersion.joinLineages(position.getVersions()))
+                && position.getConflictSites().isEmpty()
+                && position.group.hasOffsetOfLocalRun();
     }
 
     private boolean mayHaveRunAfter(GroupState group, CheckpointVersion retirement) {
@@ -158,20 +206,6 @@ final class ActiveSiteTracker {
         }
         state.retireKnownRuns(position, own, own.version().details().lastCommitTimeMs());
         return true;
-    }
-
-    /** Returns whether the group committed here after the run of {@code commit} ended, and runs at no third site. */
-    private boolean isLastRunLocal(GroupState group, CheckpointVersion commit) {
-        return commit.kind() == CheckpointVersion.Kind.COMMIT
-                && isAfter(
-                        group.commitTimestampMs,
-                        toLocalTime(commit.site(), commit.details().lastCommitTimeMs()))
-                && group.positions.values().stream()
-                        .flatMap(position -> position.mergeVersions().winners().stream())
-                        .filter(winner -> winner.kind() == CheckpointVersion.Kind.COMMIT && !winner.passive())
-                        .map(CheckpointVersion::site)
-                        .allMatch(site -> site.equals(commit.site())
-                                || site.equals(state.getScope().site()));
     }
 
     /** Converts {@code timeMs} from the clock of {@code site}. Returns 0 if either is unknown. */

@@ -35,8 +35,10 @@ public final class ActivityDetector {
     public boolean isOffsetInUse(PositionState position) {
         return isActive(position)
                 || (position.group.isLastActiveSite()
-                        && (position.isImported() ? !position.isSeedPresumed() : isRetiredElsewhere(position))
-                        && position.group.hasOwnCommit());
+                        && (position.isImported()
+                                ? !position.isSeedPresumed() && !awaitsLastRun(position)
+                                : isRetiredElsewhere(position))
+                        && position.group.hasOffsetOfLocalRun());
     }
 
     /** An active group still gets a position that it lacks, because a restart without one would skip records. */
@@ -49,6 +51,13 @@ public final class ActivityDetector {
 
     public boolean hasMembers(PositionState position) {
         return !isPresumedDead(position.group) && position.isSubscribed();
+    }
+
+    /** A site retires a replaced commit after the run that replaced it, which may have ended with the group's deletion. */
+    private static boolean awaitsLastRun(PositionState position) {
+        return position.getCheckpoints().stream()
+                        .anyMatch(checkpoint -> checkpoint.position().offset() > 0)
+                && position.getVersions().stream().allMatch(CheckpointVersion::passive);
     }
 
     private static boolean isRetiredElsewhere(PositionState position) {

@@ -58,6 +58,9 @@ public final class GroupState {
     /** The broker-side patterns of members of which the replay showed only the departure; null if there were none. */
     private @Nullable Set<String> compactedPatterns;
 
+    /** The sites whose checkpoints alone say that the group did not last run here. It is empty if they are unknown. */
+    List<String> laterSites = List.of();
+
     public boolean included;
 
     @Nullable
@@ -268,6 +271,14 @@ public final class GroupState {
 
     public boolean hasOwnCommit() {
         return positions.values().stream().anyMatch(PositionState::hasOwnCommit);
+    }
+
+    /** Like {@link #hasOwnCommit}, but a translation may have replaced that commit. */
+    boolean hasOffsetOfLocalRun() {
+        return positions.values().stream()
+                .anyMatch(position -> position.hasOwnCommit()
+                        || (position.hasExactTranslation()
+                                && position.getHistory().getOffset() != PositionState.NO_OFFSET));
     }
 
     /** See {@link ActiveSiteTracker}. */

@@ -388,8 +388,9 @@ public final class ShardState {
         if (local != null && !position.mergeVersions().isIndependent()) {
             setLocalCheckpoint(
                     position,
-                    local.withVersion(internVersion(
-                            local.version().withKind(local.version().kind(), true))));
+                    local.withVersion(internVersion(activeSites.addCommitTime(
+                            position.group,
+                            local.version().withKind(local.version().kind(), true)))));
         }
         storeCommittedOffset(position, commit.offset(), commit.metadata(), true);
         recovery.recordTranslation(position);
@@ -698,7 +699,19 @@ public final class ShardState {
 
     /** Makes the committed offset this site's checkpoint, because it is in use here and its source cannot supply it. */
     public void adoptCommittedOffset(PositionState position) {
-        exportCommittedOffset(position, createSupersedingVersion(position));
+        List<CheckpointVersion> known = position.getVersions();
+        Lineage lineage = position.getLineage();
+        if (lineage == null
+                || position.lacksRewind(CheckpointVersion.joinLineages(known))
+                || known.stream().anyMatch(CheckpointVersion::declaresConflict)) {
+            exportCommittedOffset(position, createSupersedingVersion(position));
+            return;
+        }
+        // A rewind would lower the commits of a site that is cut off.
+        withholdExport(position);
+        exportCommittedOffset(
+                position,
+                internVersion(CheckpointVersion.startRun(known, scope.site(), lineage, clock.getCurrentTimeMillis())));
     }
 
     /** Makes the last commit a rewind if the group's record filters replay the records below its clamped checkpoint. */
@@ -779,6 +792,11 @@ public final class ShardState {
                 groupsToSeed.addAll(groups.values());
             }
         }
+    }
+
+    /** See {@link ActiveSiteTracker#exportLastCommitTime}. */
+    public void exportLastCommitTime(GroupState group) {
+        activeSites.exportLastCommitTime(group);
     }
 
     /** Records that the local clock is {@code offsetMs} ahead of that of {@code site}. */
