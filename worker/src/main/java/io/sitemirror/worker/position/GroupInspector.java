@@ -63,7 +63,7 @@ final class GroupInspector {
             if (unmatchedTopics.remove(position.partition.topic())) {
                 summary.addUnmatchedTopics(targetName);
             }
-            if (origin.site().equals(target) && position.getSource().equals(scope.site())) {
+            if (origin.site().equals(target)) {
                 addEmptyRewoundRanges(position, targetName, summary);
             }
             int partitionCount = topics.getOriginPartitionCount(position.partition.topic());
@@ -280,8 +280,14 @@ final class GroupInspector {
             return true;
         }
         LocalPosition translation = offsets.toLocal(position.partition, checkpoint.position());
-        summary.setLookupPending(summary.getLookupPending() || translation == null);
-        return !isExactlyAt(translation, position.getCommittedOffset());
+        LocalPosition current = offsets.toLocal(
+                position.partition,
+                Objects.requireNonNull(position.findCheckpoint(position.getSource()))
+                        .position());
+        summary.setLookupPending(summary.getLookupPending() || translation == null || current == null);
+        return current == null
+                || current.kind() != LocalPosition.Kind.EXACT
+                || !isExactlyAt(translation, current.offset());
     }
 
     /** Returns whether {@code selected} won only because a further commit of its lineage translates to an earlier offset. */

@@ -269,6 +269,18 @@ class FailoverEvidenceTest extends PositionScenario {
         assertThat(runFailover(north, null).state()).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"998, READY", "997, REWOUND"})
+    void markersAfterAReplayAtTheOriginAreNoRepeatsThere(long replayedOffset, State expected) {
+        east.originMarkerCount = 2;
+        runReader(harbor, 1_000);
+        north.commitPosition(READER, ORIGIN, 10);
+        mesh.advanceSeconds(3);
+        north.commitPosition(READER, ORIGIN, replayedOffset);
+
+        assertThat(runFailover(north, null).state()).isEqualTo(expected);
+    }
+
     /** The reader has the documented pattern, and stops before its next metadata refresh shows Harbor's topic. */
     @Test
     void consumerThatStoppedBeforeItSawAnotherOriginWouldSkipNothing() {
