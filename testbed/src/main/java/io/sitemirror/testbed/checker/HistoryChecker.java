@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.checker;
 
+import io.sitemirror.client.OriginHeader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -153,10 +154,17 @@ public final class HistoryChecker {
                             + " at offset " + record.offset() + " (" + isolation + ")");
             return;
         }
-        partition.recordRead(site, isolation, record.offset(), id.sequence(), nowMs);
+        boolean mayBeRetry = run.producersExpire
+                && (site != partition.getOrigin() || record.headers().lastHeader(OriginHeader.KEY) == null);
+        partition.recordRead(site, isolation, record.offset(), id.sequence(), mayBeRetry, nowMs);
         if (site != partition.getOrigin() && isolation == IsolationLevel.READ_COMMITTED) {
             run.copiedRecordCount.increment();
         }
+    }
+
+    /** Declares that brokers forget the load's producers and store their retries. Each copy must then have the same. */
+    public void expectProducerRetries() {
+        run.producersExpire = true;
     }
 
     /** Checks that no topic at {@code site} is a copy of a copy, or a copy of one of the site's own topics. */

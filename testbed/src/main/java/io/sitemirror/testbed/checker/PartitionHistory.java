@@ -30,6 +30,8 @@ public final class PartitionHistory {
     /** The acknowledged offsets, by sequence, around each acknowledgement that arrived out of order. */
     private final NavigableMap<Integer, Long> offsetBounds = new TreeMap<>();
 
+    private final RepeatedSequences retries = new RepeatedSequences();
+
     private int sentCount;
     private int acknowledgedCount;
     private int pendingEndCheckCount;
@@ -180,13 +182,21 @@ public final class PartitionHistory {
         return toRecordCount(acknowledgedCount);
     }
 
-    synchronized void recordRead(int site, IsolationLevel isolation, long offset, int sequence, int nowMs) {
+    synchronized void recordRead(
+            int site, IsolationLevel isolation, long offset, int sequence, boolean mayBeRetry, int nowMs) {
         SequenceCursor cursor = logs[site].getCursor(isolation);
         int expectedSequence = cursor.getNextSequence();
         SequenceCursor.Arrival arrival = cursor.advance(sequence, sentCount);
+        boolean retried = mayBeRetry && arrival == SequenceCursor.Arrival.DUPLICATE;
         if (isolation == IsolationLevel.READ_COMMITTED) {
-            logs[site].getIndex().add(offset, sequence, nowMs);
+            if (!retried) {
+                logs[site].getIndex().add(offset, sequence, nowMs);
+            }
             logs[site].advanceReadOffset(offset + 1);
+        }
+        if (retried) {
+            retries.addRepeat(new RepeatedSequences.Reader(site, isolation), sequence);
+            return;
         }
         ViolationKind kind = switch (arrival) {
             case IN_ORDER -> null;
@@ -263,6 +273,16 @@ public final class PartitionHistory {
                     unreadCount,
                     nowMs,
                     () -> describe(site) + " lacks its last " + unreadCount + " records (" + isolation + ")");
+            int duplicateCount = site == origin
+                    ? 0
+                    : retries.countExcess(new RepeatedSequences.Reader(site, isolation), getOriginReader());
+            run.getDuplicateCounter(isolation).add(duplicateCount);
+            run.violations.add(
+                    ViolationKind.RECORD_DUPLICATED,
+                    duplicateCount,
+                    nowMs,
+                    () -> describe(site) + " has " + duplicateCount + " duplicates that its origin lacks (" + isolation
+                            + ")");
         }
         SiteLog log = logs[site];
         int lostCount = log.countMissingDelayedRecords();
@@ -302,7 +322,14 @@ public final class PartitionHistory {
         return site == origin && isolation == IsolationLevel.READ_UNCOMMITTED
                 ? 0
                 : Math.max(
-                        0, acknowledgedCount - logs[site].getCursor(isolation).getNextSequence());
+                                0,
+                                acknowledgedCount
+                                        - logs[site].getCursor(isolation).getNextSequence())
+                        + retries.countExcess(getOriginReader(), new RepeatedSequences.Reader(site, isolation));
+    }
+
+    private RepeatedSequences.Reader getOriginReader() {
+        return new RepeatedSequences.Reader(origin, IsolationLevel.READ_COMMITTED);
     }
 
     private int getFirstTimedSequence() {

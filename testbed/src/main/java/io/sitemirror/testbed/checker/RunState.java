@@ -22,6 +22,7 @@ final class RunState {
     final LongAccumulator recentCheckpointAgeMs = new LongAccumulator(Math::max, 0);
     volatile boolean preciseAge;
     volatile boolean outageSampling;
+    volatile boolean producersExpire;
     volatile boolean unclampedPositionsRead;
 
     private final LongAdder committedDuplicateCount = new LongAdder();

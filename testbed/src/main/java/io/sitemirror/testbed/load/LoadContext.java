@@ -46,6 +46,9 @@ final class LoadContext {
         this.options = options;
         this.clock = clock;
         checker = new HistoryChecker(List.copyOf(sites.keySet()));
+        if (options.hasExpiringProducers()) {
+            checker.expectProducerRetries();
+        }
         transactionTimes =
                 Stream.generate(TransactionTimes::new).limit(sites.size()).toList();
         bootstrapServers = List.copyOf(sites.values());

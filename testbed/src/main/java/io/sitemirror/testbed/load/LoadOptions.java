@@ -224,6 +224,11 @@ public final class LoadOptions {
         return groupRampUp;
     }
 
+    /** Returns whether the records are older than the default {@code producer.id.expiration.ms}, and not transactional. */
+    boolean hasExpiringProducers() {
+        return !transactional && timestampAge.toDays() >= 1;
+    }
+
     Duration getTimestampAge() {
         return timestampAge;
     }

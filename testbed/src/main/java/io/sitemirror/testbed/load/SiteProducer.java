@@ -92,6 +92,10 @@ final class SiteProducer implements ClientTask {
                 context.options.hasHotPartition() || partitions.size() <= 100 ? 256 << 10 : 64 << 10);
         properties.put(ProducerConfig.BUFFER_MEMORY_CONFIG, 256L << 20);
         properties.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 8 << 20);
+        if (context.options.hasExpiringProducers()) {
+            // A broker that has forgotten the producer would accept a batch before the retry of its predecessor.
+            properties.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
+        }
         if (transactional) {
             properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, context.options.createName("producer", site));
             // The brokers' maximum, so that a transaction outlasts an outage of its site.

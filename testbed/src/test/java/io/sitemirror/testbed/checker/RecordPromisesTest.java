@@ -4,15 +4,16 @@ import static io.sitemirror.testbed.checker.ScriptedHistory.EAST;
 import static io.sitemirror.testbed.checker.ScriptedHistory.HARBOR;
 import static io.sitemirror.testbed.checker.ScriptedHistory.NORTH;
 import static io.sitemirror.testbed.checker.ScriptedHistory.createRecord;
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.testbed.checker.OutageLog.Kind;
 import io.sitemirror.testbed.checker.Verdict.Outcome;
 import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.Test;
 
@@ -182,15 +183,35 @@ class RecordPromisesTest {
 
     @Test
     void exactCopyOfAProducersRetryIsNoDuplicate() {
+        checker.expectProducerRetries();
         history.writeAndCopyRecords(1);
         for (int site : List.of(NORTH, EAST, HARBOR)) {
             history.appendRecords(site, 0);
         }
 
-        expectFailure(
-                "chaos-counts-producer-retries",
-                "RECORD_DUPLICATED",
-                () -> assertThat(history.finishRun()).doesNotContainKey(ViolationKind.RECORD_DUPLICATED));
+        assertThat(history.finishRun()).isEmpty();
+    }
+
+    @Test
+    void detectsCopiesWithMoreOrFewerRetriesThanTheirOrigin() {
+        checker.expectProducerRetries();
+        history.writeAndCopyRecords(2);
+        history.appendRecords(NORTH, 1);
+        history.appendRecords(EAST, 0, 1, 1);
+
+        assertThat(history.finishRun())
+                .containsOnly(entry(ViolationKind.RECORD_DUPLICATED, 4L), entry(ViolationKind.RECORD_MISSING, 2L));
+    }
+
+    @Test
+    void recordWithAnOriginHeaderIsNoRetryAtItsOrigin() {
+        checker.expectProducerRetries();
+        history.writeAndCopyRecords(1);
+        ConsumerRecord<byte[], byte[]> record = createRecord(1, new EventId(0, 0));
+        record.headers().add(OriginHeader.KEY, new byte[1]);
+        checker.recordRead(history.partition, NORTH, READ_COMMITTED, record, 0);
+
+        assertThat(history.finishRun()).containsOnlyKeys(ViolationKind.RECORD_RETURNED_TO_ORIGIN);
     }
 
     @Test
