@@ -6,7 +6,7 @@
 
 **Fix.** The probe initializes an unused transactional ID.
 
-**Remaining.** Read on groups is still probed by a request that needs only Describe, and absent topics only for Create. The output says so.
+**Remaining.** Absent topics are probed only for Create. The output says so.
 
 **Test.** `TopicReconciliationIT.checkFailsIfTransactionalIdsMayOnlyBeDescribed`.
 

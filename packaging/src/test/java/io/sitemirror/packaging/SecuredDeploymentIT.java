@@ -24,7 +24,15 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -162,6 +170,8 @@ class SecuredDeploymentIT {
                         "lacks READ on topic __consumer_offsets",
                         "lacks WRITE on transactional ID prefix",
                         "lacks READ on group *");
+        checkNarrowedGroups(north);
+        checkNarrowedGroups(east);
         for (SecuredSite site : sites) {
             site.grantDocumentedAcls(List.of("orders"), Testbed.SITES);
         }
@@ -179,6 +189,38 @@ class SecuredDeploymentIT {
                         "WARNING flush.messages",
                         "OK      unclean election",
                         "OK      retention.bytes");
+    }
+
+    private static void checkNarrowedGroups(SecuredSite site) throws Exception {
+        List<AclBinding> acls =
+                List.of(createGroupAcl("billing", AclOperation.DESCRIBE), createGroupAcl("granted", AclOperation.READ));
+        site.admin.createAcls(acls).all().get();
+        String configText = site.readFile("sitemirror.yaml");
+        ObjectNode config = (ObjectNode) JSON.readTree(configText);
+        config.putObject("groups")
+                .putArray("include")
+                .add("billing|granted")
+                .add("app.v2-.*")
+                .add("job-[0-9]+");
+        site.writeFile("sitemirror.yaml", config.toPrettyString());
+        waitUntil(() -> assertThat(
+                        site.admin.describeAcls(AclBindingFilter.ANY).values().get())
+                .containsAll(acls));
+
+        assertThat(site.runCommand(1, "check"))
+                .contains("lacks READ on group app.v2-*, billing", "'job-[0-9]+' is not tested")
+                .doesNotContain("billing, granted");
+        site.writeFile("sitemirror.yaml", configText);
+        site.admin
+                .deleteAcls(acls.stream().map(AclBinding::toFilter).toList())
+                .all()
+                .get();
+    }
+
+    private static AclBinding createGroupAcl(String groupId, AclOperation operation) {
+        return new AclBinding(
+                new ResourcePattern(ResourceType.GROUP, groupId, PatternType.LITERAL),
+                new AccessControlEntry("User:sitemirror", "*", operation, AclPermissionType.ALLOW));
     }
 
     private void changeTopic() throws Exception {

@@ -2,7 +2,10 @@ package io.sitemirror.worker.preflight;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorMakerConnector;
+import io.sitemirror.worker.config.NameFilter;
+import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.query.GroupMatcher;
 import io.sitemirror.worker.topic.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +17,9 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.FenceProducersOptions;
+import org.apache.kafka.clients.admin.MemberToRemove;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.acl.AclOperation;
@@ -58,13 +63,10 @@ final class PermissionCheck {
                 "WRITE on transactional ID prefix",
                 TopicNames.INTERNAL_PREFIX);
         requireAuthorized(
-                admin.listConsumerGroupOffsets(TopicNames.INTERNAL_PREFIX + PROBE_NAME)
-                        .all(),
+                probeGroupRead(TopicNames.INTERNAL_PREFIX + PROBE_NAME),
                 "READ on group prefix",
                 TopicNames.INTERNAL_PREFIX);
-        if (topics.config().groups().isIncluded(PROBE_NAME)) {
-            requireAuthorized(admin.listConsumerGroupOffsets(PROBE_NAME).all(), "READ on group", "*");
-        }
+        requireMirroredGroups(findings);
         if (topics.config().replication().syncAcls()) {
             requireClusterAlter();
         }
@@ -72,7 +74,7 @@ final class PermissionCheck {
             findings.addSuccess(
                     "permissions",
                     "No ACL is missing on the " + topics.topics().size()
-                            + " visible topics, groups or transactional IDs. On groups only Describe is tested, and on absent topics only Create.");
+                            + " visible topics, groups or transactional IDs. Each pattern of groups.include is tested with sample IDs, and absent topics only for Create.");
         }
         resourcesByMissingPermission.forEach((permission, resources) -> findings.addFailure(
                 "permissions",
@@ -109,6 +111,44 @@ final class PermissionCheck {
                         .all(),
                 "CREATE on topic prefix",
                 prefix);
+    }
+
+    private void requireMirroredGroups(Findings findings) throws ExecutionException, InterruptedException {
+        NameFilter groups = topics.config().groups();
+        for (NamePattern pattern : groups.include()) {
+            List<String> groupIds = createSampleIds(pattern).stream()
+                    .filter(groups::isIncluded)
+                    .sorted()
+                    .toList();
+            for (String groupId : groupIds) {
+                requireAuthorized(probeGroupRead(groupId), "READ on group", groupId.replace(PROBE_NAME, "*"));
+            }
+            if (groupIds.isEmpty()) {
+                findings.addWarning(
+                        "permissions",
+                        "READ on the groups that match '" + pattern
+                                + "' is not tested, because no sample ID can be derived from that pattern.",
+                        "If the cluster has an authorizer, compare the principal's group ACLs with the pattern.");
+            }
+        }
+    }
+
+    /** Returns a group ID per alternative, if {@code pattern} has only literal text, dots, {@code .*} and {@code .+}. */
+    private static Set<String> createSampleIds(NamePattern pattern) {
+        String unescapedDot = "(?<![\\\\\\[])\\.";
+        return GroupMatcher.parseGroupIds(pattern.toString()
+                        .replaceAll(unescapedDot + "[*+]", PROBE_NAME)
+                        .replaceAll(unescapedDot, "[.]"))
+                .orElse(Set.of());
+    }
+
+    /** Removing an unknown member needs Read, and changes nothing. */
+    private KafkaFuture<Void> probeGroupRead(String groupId) {
+        return admin.removeMembersFromConsumerGroup(
+                        groupId,
+                        new RemoveMembersFromConsumerGroupOptions(
+                                List.of(new MemberToRemove(TopicNames.INTERNAL_PREFIX + PROBE_NAME))))
+                .all();
     }
 
     /** Alter implies the Describe that ACL sync also needs. */
