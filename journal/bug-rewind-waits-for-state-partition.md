@@ -1,6 +1,6 @@
 # A rewind waits for the failover of its state partition
 
-**Found by** the project's broker failure measurements, and by `PositionSimulationTest`. **Open.**
+**Found by** the project's broker failure measurements, and by `PositionSimulationTest`. Fixed, except during a takeover.
 
 **Symptom.** A broker with a replica of a group's state partition is killed. A rewind, a move or a clamp of that group is translated after 8.2 to 10.5 s, although its offsets and data partitions are healthy.
 
@@ -20,9 +20,19 @@ The test below then passed, and the 1,000 simulation seeds showed no new violati
 Waiting does not serve those groups better: they would start at the old offset. But it reports the true age, whereas the attempt confirms a rewind that a crash can undo. It would also leave the waits of a takeover and of the clamped
 partition. I reverted it. A complete fix has to put the version into the offsets partition with its translation, and workers of `a6ff76c` would ignore it there.
 
-**Test.** `OpenCommitBugTest.rewindIsTranslatedWhileItsStatePartitionHasNoLeader`, expected to fail.
-
 ## Moves and first commits no longer wait
 
 Their versions change no lineage, so a successor that lacks one loses only an advance, as between two snapshots. They are still stored at once, but their translations do not wait for that.
 The tests are `StateLossTest.moveIsTranslatedWhileItsVersionCannotBeStoredAndSurvivesATakeover` and the one after it; both failed before.
+
+## Rewinds no longer wait
+
+Since the second attempt, a successor [repairs a lost tail of the state](bug-lost-site-state.md), and an unstored version is no more than that. After 0.8 s without progress of the store, a shard therefore translates anyway.
+Unlike in that attempt, the position stays `pending` until it is stored, so neither the age nor `failover` confirms it.
+
+Of the 32 seeds that violated `STATE_ISOLATION` at fbf51744, 3 still did. The tests are `StateLossTest.rewindIsTranslatedButNotConfirmedWhileItsStatePartitionHasNoLeader` and the next one; both failed before.
+`CommitIsolationTest.translatesARewindOnlyOnceItIsStored` asserted the wait, and now asserts only the reported age.
+
+**Cost.** If the owner also fails during the stall, a group that has started on the translation can repeat what it has read since. Before, it would have started at the old offset, and repeated that too.
+
+**What remains.** A new owner cannot load a partition without a leader, and without the state it would take translations for commits. No fix was built. `OpenTakeoverBugsTest` has that history (seed 93401).

@@ -60,6 +60,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     /** Exceeds the usual time between two transactions. */
     private static final long LOOKUP_INTERVAL_NANOS = Duration.ofMillis(800).toNanos();
 
+    private static final long STORE_TIMEOUT_NANOS = Duration.ofMillis(800).toNanos();
     private static final int MAX_LOOKUP_POSITION_COUNT = 5_000;
 
     private sealed interface Phase {}
@@ -433,6 +434,9 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                 Math.abs(scheduler.getCurrentTimeMillis() - progress.getRestartTimeMs()) < RESTART_WINDOW_MS;
         activity.setMinMemberLeaderEpoch(restarted ? progress.getRestartLeaderEpoch() : -1);
         lookupNanos = scheduler.getNanoTime();
+        WriteDelay storeDelay = store.findDelay();
+        planner.setStoreStalled(
+                storeDelay != null && scheduler.getNanoTime() - storeDelay.startNanos() >= STORE_TIMEOUT_NANOS);
         List<Write> writes = planWrites();
         importProgress.beginTransaction(planner.getEvaluationCount(), state.positionsToTranslate.size());
         if (writes.isEmpty()) {

@@ -37,16 +37,18 @@ class CommitIsolationTest extends CommitScenario {
     }
 
     @Test
-    void translatesARewindOnlyOnceItIsStored() {
+    void countsARewindAsTranslatedOnlyOnceItIsStored() {
         SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
         stateLog.setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
         commitAndWait(north, 20);
         mesh.advanceSeconds(4);
-        assertPositions(20, 100, 20);
+        assertPositions(20, 20, 20);
         assertThat(east.getStatus("north")).anyMatch(status -> status.ageMs() > 4_000);
 
         stateLog.setHealth(SimulatedLog.Health.WRITABLE);
         mesh.advanceSeconds(1);
+
+        assertThat(east.getStatus("north")).allMatch(status -> status.ageMs() < 4_000);
 
         assertPositions(20, 20, 20);
     }

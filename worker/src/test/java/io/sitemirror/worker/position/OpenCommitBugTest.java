@@ -4,26 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.position.session.ShardId;
-import io.sitemirror.worker.testing.SimulatedLog;
 import org.junit.jupiter.api.Test;
 
 /** The open bugs of committing translations. Each names its file in journal/. */
 class OpenCommitBugTest extends CommitScenario {
-    @Test
-    void rewindIsTranslatedWhileItsStatePartitionHasNoLeader() {
-        east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).setHealth(SimulatedLog.Health.LEADERLESS);
-        commitAndWait(north, 20);
-        mesh.advanceSeconds(8);
-
-        KnownBug.expectFailure(
-                "rewind-waits-for-state-partition",
-                "but was: 100L",
-                () -> assertThat(east.fetchPosition(GROUP, ORIGIN))
-                        .as("position at east")
-                        .isEqualTo(20));
-    }
-
     @Test
     void applicationCanFetchItsOffsetsWhileATranslationLacksItsMarker() {
         east.dropMarkers((transactionalId, partition) -> partition.topic().equals(GroupRecord.TOPIC));

@@ -8,6 +8,8 @@ import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -307,6 +309,66 @@ class StateLossTest extends CommitScenario {
 
         assertThat(mesh.sites).map(site -> site.fetchPosition("other", ORIGIN)).containsOnly(50L);
         mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
+    }
+
+    @Test
+    void rewindIsTranslatedButNotConfirmedWhileItsStatePartitionHasNoLeader() {
+        SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        SimulatedCommands commands = new SimulatedCommands(mesh, report -> {});
+        stateLog.setHealth(SimulatedLog.Health.LEADERLESS);
+
+        commitAndWait(north, 20);
+        assertPositions(20, 20, 20);
+        commitAndWait(north, 30);
+        assertPositions(30, 30, 30);
+
+        assertThat(commands.runFailover(east, GROUP, Duration.ofSeconds(9))).isFalse();
+        stateLog.setHealth(SimulatedLog.Health.WRITABLE);
+        assertThat(commands.runFailover(east, GROUP, Duration.ofSeconds(15))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unstoredRewindSurvivesATakeoverWhileItsSourceIsUnreachable(boolean hasRunAtEast) {
+        commitAndBackUp(hasRunAtEast ? east : north, 200);
+        SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        stateLog.setHealth(SimulatedLog.Health.LEADERLESS);
+        commitAndWait(north, 20);
+
+        mesh.isolateSite(east);
+        east.killWorkers();
+        stateLog.setHealth(SimulatedLog.Health.WRITABLE);
+        restartWorkers(east);
+        mesh.advanceSeconds(10);
+        assertPositions(20, 20, 20);
+
+        commitAndWait(east, 80);
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+        assertPositions(80, 80, 80);
+    }
+
+    /** Each case keeps another number of the state records that followed the rewind. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 4, 6})
+    void replayIsNeverLoweredToItsStoredStart(int keptRecordCount) {
+        Backup backup = commitAndBackUp(east, 200);
+        commitAndWait(north, 20);
+        commitAndWait(north, 90);
+        List<Long> translations = new ArrayList<>();
+        east.coordinator.listener =
+                (commit, recordOffset, replacesOffset) -> translations.add(commit.offset() - east.getShift(ORIGIN));
+
+        mesh.isolateSite(east);
+        east.killWorkers();
+        east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(backup.stateEndOffset() + keptRecordCount);
+        east.restoreWorkers();
+        mesh.advanceSeconds(3);
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+
+        assertThat(translations).doesNotContain(20L);
+        assertPositions(90, 90, 90);
     }
 
     @Test

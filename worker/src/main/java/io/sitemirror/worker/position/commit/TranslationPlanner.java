@@ -78,6 +78,7 @@ public final class TranslationPlanner {
     /** The shortest long metadata that a local broker has rejected. The offset is then committed without it. */
     private int rejectedMetadataLength = Integer.MAX_VALUE;
 
+    private boolean storeStalled;
     private long evaluationCount;
     private long retryNanos = Long.MIN_VALUE;
     private long rejectionRetryNanos = Long.MIN_VALUE;
@@ -112,6 +113,14 @@ public final class TranslationPlanner {
     private boolean startLookups(PositionState position, Checkpoint checkpoint) {
         boolean topicConfirmed = state.confirmTopic(position, offsets);
         return selector.findLocalPosition(position, checkpoint) == null || !topicConfirmed;
+    }
+
+    /**
+     * While the store is {@code stalled}, translations do not wait for it, and a successor repairs them like a lost tail of
+     * the state. They count as pending until they are stored.
+     */
+    public void setStoreStalled(boolean stalled) {
+        storeStalled = stalled;
     }
 
     /** Evaluates queued positions until the queue is empty or one transaction is full. */
@@ -205,7 +214,8 @@ public final class TranslationPlanner {
                 isSeed ? TranslationState.SEEDED : toState(write.local()),
                 write.checkpoint().getSite(),
                 write.position().mergeVersions());
-        if (write.position().getEarlierPendingCheckpoint() != null) {
+        if (write.position().getEarlierPendingCheckpoint() != null
+                || (storeStalled && !write.position().isStored())) {
             summary.setPending(write.position());
         }
     }
@@ -340,7 +350,8 @@ public final class TranslationPlanner {
                 // The committed offset is above the log start.
                 summary.setState(position, TranslationState.EXACT, source, merge);
             }
-        } else if (!position.isStored()) {
+        } else if ((!position.isStored() && !storeStalled) || (advance < 0 && state.recovery.awaitsImport(position))) {
+            deferredPositions.add(position);
             summary.setState(position, TranslationState.PENDING, source, merge);
         } else {
             return true;

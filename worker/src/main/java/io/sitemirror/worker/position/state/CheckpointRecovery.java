@@ -86,6 +86,15 @@ public final class CheckpointRecovery {
         return !unconfirmedOffsets.isEmpty() && unconfirmedOffsets.containsKey(position);
     }
 
+    /** Returns whether a replayed rewind may be later than the loaded checkpoints, and the first import is about to tell. */
+    public boolean awaitsImport(PositionState position) {
+        return position.isImported()
+                && position.isRewindCheckpointLost()
+                && isUnconfirmed(position)
+                && !firstImportFinished
+                && !state.hasSilentSite();
+    }
+
     /** Gives an unconfirmed translation, and the commits that continue it, the lineage of the checkpoint that has its offset. */
     public void confirmTranslation(PositionState position, OffsetTranslator offsets) {
         if (!isUnconfirmed(position) || position.getUnconvertedCommit() != null) {
