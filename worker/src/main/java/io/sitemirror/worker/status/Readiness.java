@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether groups can move to a site with few repeats; see {@code journal/readiness.md}. */
 public final class Readiness {
     public static final String REJECTED_GROUP_PROBLEM = "position_commit_rejected";
+    public static final String AMBIGUOUS_REWIND_PROBLEM = "position_rewind_ambiguous";
 
     /** What a caller may choose not to wait for, while it affects only a minority. */
     public enum Condition {
@@ -33,6 +34,7 @@ public final class Readiness {
         this.acceptedConditions = acceptedConditions;
         checkWorkers(status.workers());
         checkRejectedGroups(status);
+        checkAmbiguousRewinds(status);
         List<String> excludedSites = new ArrayList<>(ignoredSites);
         boolean isolated = isIsolated(status);
         for (SiteStatus.Flow flow : status.flows()) {
@@ -134,6 +136,16 @@ public final class Readiness {
             } else {
                 failures.add(reason);
             }
+        }
+    }
+
+    /** Waiting does not end them, and a start skips nothing. */
+    private void checkAmbiguousRewinds(SiteStatus status) {
+        int groupCount = status.problemCounts().getOrDefault(AMBIGUOUS_REWIND_PROBLEM, 0);
+        if (groupCount > 0) {
+            exclusions.add(
+                    "The positions of " + groupCount
+                            + " groups, which `sitemirror status` names, may have been lowered by a late commit. They would repeat records.");
         }
     }
 

@@ -80,6 +80,17 @@ class ReadinessTest {
     }
 
     @Test
+    void namesAmbiguousRewindsWithoutWaitingForThem() {
+        SiteStatus status = aggregateSamples(
+                Map.of("position_rewind_ambiguous", 2), createSample(new CatchUpStatus(0, 60_000, 0), 500, 1));
+
+        Readiness readiness = new Readiness(status, List.of(), Set.of());
+
+        assertThat(readiness.getFailures()).isEmpty();
+        assertThat(readiness.getExclusions()).singleElement().asString().contains("2 groups", "repeat");
+    }
+
+    @Test
     void waitsForRejectedGroupsUnlessTheyAreAnAcceptedMinority() {
         WorkerSample sample = createSample(new CatchUpStatus(0, 60_000, 0), 500, 1);
         SiteStatus minority = aggregateSamples(Map.of("position_commit_rejected", 2), sample);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param topicDeleted whether the checkpoint is retired, and its origin has deleted the topic
  * @param lastCommitTimeMs when the group last committed at the site, or 0. Only a run that has ended has it.
  *     It orders no offsets
+ * @param ambiguousRewind whether the site's last rewind may have been a late or compacted commit of no rewind
  */
 public record CommitDetails(
         @Nullable List<String> patterns,
@@ -29,11 +30,12 @@ public record CommitDetails(
         boolean foreign,
         boolean statefulStreams,
         boolean topicDeleted,
-        long lastCommitTimeMs) {
+        long lastCommitTimeMs,
+        boolean ambiguousRewind) {
     public static final CommitDetails UNKNOWN = new CommitDetails(null, true, null);
 
     public CommitDetails(@Nullable List<String> patterns, boolean exact, @Nullable List<OriginGap> gaps) {
-        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, false, false, 0);
+        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, false, false, 0, false);
     }
 
     public CommitDetails withConversion(ConvertedCommit converted) {
@@ -45,19 +47,27 @@ public record CommitDetails(
                 foreign,
                 statefulStreams,
                 false,
-                0);
+                0,
+                ambiguousRewind);
     }
 
     public CommitDetails withCommitFacts(@Nullable List<String> newPatterns, boolean isForeign, boolean isStateful) {
-        return new CommitDetails(newPatterns, exact, gaps, staleEpoch, isForeign, isStateful, false, 0);
+        return new CommitDetails(
+                newPatterns, exact, gaps, staleEpoch, isForeign, isStateful, false, 0, ambiguousRewind);
     }
 
     public CommitDetails withDeletedTopic() {
-        return new CommitDetails(patterns, exact, gaps, staleEpoch, foreign, statefulStreams, true, 0);
+        return new CommitDetails(patterns, exact, gaps, staleEpoch, foreign, statefulStreams, true, 0, ambiguousRewind);
     }
 
     public CommitDetails withLastCommitTime(long timeMs) {
-        return new CommitDetails(patterns, exact, gaps, staleEpoch, foreign, statefulStreams, topicDeleted, timeMs);
+        return new CommitDetails(
+                patterns, exact, gaps, staleEpoch, foreign, statefulStreams, topicDeleted, timeMs, ambiguousRewind);
+    }
+
+    public CommitDetails withAmbiguousRewind() {
+        return new CommitDetails(
+                patterns, exact, gaps, staleEpoch, foreign, statefulStreams, topicDeleted, lastCommitTimeMs, true);
     }
 
     static CommitDetails fromProto(CheckpointGeneration message) {
@@ -73,11 +83,14 @@ public record CommitDetails(
                 message.getForeign(),
                 message.getStatefulStreams(),
                 message.getTopicDeleted(),
-                message.getLastCommitTimeMs());
+                message.getLastCommitTimeMs(),
+                message.getAmbiguousRewind());
     }
 
     void writeTo(CheckpointGeneration.Builder message) {
-        message.setStatefulStreams(statefulStreams).setTopicDeleted(topicDeleted);
+        message.setStatefulStreams(statefulStreams)
+                .setTopicDeleted(topicDeleted)
+                .setAmbiguousRewind(ambiguousRewind);
         message.setInexact(!exact).setForeign(foreign).setLastCommitTimeMs(lastCommitTimeMs);
         if (staleEpoch >= 0) {
             message.setStaleEpoch(staleEpoch);

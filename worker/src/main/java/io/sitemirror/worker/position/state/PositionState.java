@@ -55,6 +55,9 @@ public final class PositionState {
     /** Whether a translation replaced the application's commit while the group's members were presumed dead. */
     private boolean displaced;
 
+    /** Whether the group had members at the last translation, which they may therefore not have read. */
+    private boolean translatedUnderMembers;
+
     /** Whether the log has a translated rewind that the stored state lacked, so that the checkpoints predate it. */
     private boolean rewindCheckpointLost;
 
@@ -193,6 +196,11 @@ public final class PositionState {
 
     public boolean isDisplaced() {
         return displaced;
+    }
+
+    /** Returns whether the offset is a translation that a running consumer may never have fetched. */
+    boolean mayHaveUnreadTranslation() {
+        return imported && (translatedUnderMembers || !isSubscribed());
     }
 
     public boolean isRewindCheckpointLost() {
@@ -461,6 +469,7 @@ public final class PositionState {
                 .setRecordOffset(recordOffset)
                 .setImported(imported)
                 .setDisplaced(displaced)
+                .setTranslatedUnderMembers(translatedUnderMembers)
                 .setTranslationExact(translationExact)
                 .setClampedEndOffset(clampedEndOffset)
                 .setRewindCheckpointLost(rewindCheckpointLost)
@@ -489,6 +498,7 @@ public final class PositionState {
         imported = stored.getImported();
         history.readFrom(stored);
         displaced = stored.getDisplaced();
+        translatedUnderMembers = stored.getTranslatedUnderMembers();
         translationExact = stored.getTranslationExact();
         clampedEndOffset = stored.getClampedEndOffset();
         rewindCheckpointLost = stored.getRewindCheckpointLost();
@@ -544,6 +554,7 @@ public final class PositionState {
     /** Ends the local run before a translation replaces the committed offset. */
     void prepareTranslation(boolean replayed, boolean unstoredRewind) {
         displaced |= hasOwnCommit() && isSubscribed();
+        translatedUnderMembers = isSubscribed();
         checkpointsOutdated = replayed;
         translationExact = false;
         seedTranslated &= !replayed;
