@@ -243,6 +243,20 @@ class RaisedStartTest {
         assertThat(fetchIndex("east")).as("position after a reset at north too").isEqualTo(50);
     }
 
+    @Test
+    void seedOfAFurtherOriginAtTheGroupsOwnSiteHoldsNoSite() {
+        mesh.getSite("harbor").addPartition(PARTITION.topic());
+        deleteRecordsBefore("harbor", 30);
+        partition = new OriginPartition("harbor", PARTITION.topic(), 0);
+        commitAndWait("harbor", 5);
+        partition = PARTITION;
+        assertThat(fetchIndex("north")).isZero();
+
+        commitAndWait("harbor", 40);
+
+        assertThat(fetchIndex("north")).isEqualTo(40);
+    }
+
     /** Runs a member at {@code siteName} that commits only in another partition of the topic. */
     private void seedPartition(String siteName) {
         addSecondPartition();

@@ -156,11 +156,12 @@ public final class CommitConverter {
                 && canDistinguishReset(position, previous)) {
             return converted;
         }
-        // Every site infers passive seeds, so the local one does not show that the group has run here.
+        // Every site infers passive seeds, so only a remote-only one shows that the group has run here.
         boolean hasRunHere = own != null
                 && previous.contains(own)
                 && !(own.version().kind() == CheckpointVersion.Kind.SEED
-                        && own.version().passive());
+                        && own.version().passive()
+                        && !position.isSeedRemoteOnly());
         return new RaisedStartGaps(offsets, partition, previous, hasRunHere ? own : null).addGaps(converted, offset);
     }
 

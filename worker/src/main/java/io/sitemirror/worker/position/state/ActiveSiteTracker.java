@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.state;
 
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.MergeResult;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -80,6 +81,11 @@ final class ActiveSiteTracker {
                 markLastActiveSite(group);
             }
         }
+        if (version.kind() == CheckpointVersion.Kind.RETIRED
+                && isAfter(
+                        toLocalTime(version.site(), version.details().lastCommitTimeMs()), group.commitTimestampMs)) {
+            addLaterSite(group, version.site());
+        }
         if (version.passive()
                 || (version.kind() == CheckpointVersion.Kind.SEED && !position.lacksRewind(version.lineage()))) {
             return;
@@ -129,6 +135,14 @@ final class ActiveSiteTracker {
     /** Returns {@code version} with the time at which the group stopped committing here. */
     CheckpointVersion addCommitTime(GroupState group, CheckpointVersion version) {
         return version.withDetails(version.details().withLastCommitTime(group.commitTimestampMs));
+    }
+
+    /** Returns the local time of the last commit before the other sites' retirements in {@code merge}, or 0. */
+    long findDeletedRunEndMs(MergeResult merge) {
+        return merge.winners().stream()
+                .mapToLong(winner -> toLocalTime(winner.site(), winner.details().lastCommitTimeMs()))
+                .max()
+                .orElse(0);
     }
 
     /** Tells the other sites when the group stopped here, if one of them may have run it without knowing that. */
@@ -196,7 +210,7 @@ final class ActiveSiteTracker {
                 || topic == null
                 || !topic.originId().equals(own.position().topicId())
                 || commit.declaresConflict()
-                || commit.lineage().startId() != own.version().lineage().startId()
+                || !continuesKnownRun(commit, own.version())
                 || !own.version().lineage().includes(commit.lineage())
                 || !position.mergeVersions().winners().stream()
                         .filter(winner -> !winner.passive())
@@ -206,6 +220,14 @@ final class ActiveSiteTracker {
         }
         state.retireKnownRuns(position, own, own.version().details().lastCommitTimeMs());
         return true;
+    }
+
+    /** Returns false for the commit of an independent consumer, which started without an offset. */
+    private static boolean continuesKnownRun(CheckpointVersion commit, CheckpointVersion known) {
+        return commit.lineage().startId() == known.lineage().startId()
+                || commit.runs().counters().keySet().stream()
+                        .anyMatch(site ->
+                                !site.equals(commit.site()) && known.runs().getCounter(site) > 0);
     }
 
     /** Converts {@code timeMs} from the clock of {@code site}. Returns 0 if either is unknown. */

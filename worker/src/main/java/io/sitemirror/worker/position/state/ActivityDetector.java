@@ -35,9 +35,7 @@ public final class ActivityDetector {
     public boolean isOffsetInUse(PositionState position) {
         return isActive(position)
                 || (position.group.isLastActiveSite()
-                        && (position.isImported()
-                                ? !position.isSeedPresumed() && !awaitsLastRun(position)
-                                : isRetiredElsewhere(position))
+                        && (position.isImported() ? !position.isSeedPresumed() : isRetiredElsewhere(position))
                         && position.group.hasOffsetOfLocalRun());
     }
 
@@ -51,13 +49,6 @@ public final class ActivityDetector {
 
     public boolean hasMembers(PositionState position) {
         return !isPresumedDead(position.group) && position.isSubscribed();
-    }
-
-    /** A site retires a replaced commit after the run that replaced it, which may have ended with the group's deletion. */
-    private static boolean awaitsLastRun(PositionState position) {
-        return position.getCheckpoints().stream()
-                        .anyMatch(checkpoint -> checkpoint.position().offset() > 0)
-                && position.getVersions().stream().allMatch(CheckpointVersion::passive);
     }
 
     private static boolean isRetiredElsewhere(PositionState position) {

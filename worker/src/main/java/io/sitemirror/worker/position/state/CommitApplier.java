@@ -285,6 +285,14 @@ public final class CommitApplier {
             PositionState position, MergeResult merge, boolean foreign, long timestampMs) {
         String site = state.getScope().site();
         List<CheckpointVersion> known = position.getVersions();
+        CheckpointVersion seed = merge.getKind() == CheckpointVersion.Kind.SEED ? position.findVersion(site) : null;
+        if (seed != null
+                && merge.includesSite(site)
+                && seed.isRewind()
+                && seed.lineage().includes(CheckpointVersion.joinLineages(known))) {
+            // The seed has superseded the deleted group, and other sites' runs may have started on it.
+            return CheckpointVersion.startRun(known, site, seed.lineage(), timestampMs);
+        }
         // Another replicator's translation continues any lineage.
         long startId = foreign ? 0 : (timestampMs << Short.SIZE) | (char) site.hashCode();
         return merge.getKind() == CheckpointVersion.Kind.COMMIT

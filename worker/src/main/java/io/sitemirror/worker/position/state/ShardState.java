@@ -554,13 +554,13 @@ public final class ShardState {
                                 position.isRemoved() && (position.isOwnCommitRemoved() || isCurrentSource(position)));
     }
 
-    /** Returns the current commit, or a deleted seed, if the group last ran at this site; otherwise null. */
+    /** Returns the current commit or seed if the group last ran at this site; otherwise null. */
     private static @Nullable Checkpoint findFinalCheckpoint(PositionState position) {
         if (!position.group.isLastActiveSite()) {
             return null;
         }
         MergeResult merge = position.mergeVersions();
-        return merge.getKind() == CheckpointVersion.Kind.SEED && position.isTranslationDeleted()
+        return merge.getKind() == CheckpointVersion.Kind.SEED
                 ? position.findCheckpoint(merge.winners().get(0).site())
                 : merge.findCurrentCommit(position.getCheckpoints());
     }
@@ -568,7 +568,8 @@ public final class ShardState {
     /** Applies the consequences of {@code merge} that do not depend on offsets. */
     public void applyMerge(PositionState position, MergeResult merge) {
         if (merge.getKind() == CheckpointVersion.Kind.RETIRED) {
-            retireLocalCheckpoint(position);
+            // A third site can receive this before the deletion that caused it, and must not take it for an expiry.
+            retireWithCommitTime(position, activeSites.findDeletedRunEndMs(merge));
         }
         if (merge.isIndependent()) {
             position.clearConflictEvidence();
@@ -687,10 +688,14 @@ public final class ShardState {
 
     /** If the group was {@code deleted} where it last ran, the retirement has the time of its last commit. */
     public void retireLocalCheckpoint(PositionState position, boolean deleted) {
+        retireWithCommitTime(
+                position, deleted && position.group.isLastActiveSite() ? position.group.commitTimestampMs : 0);
+    }
+
+    private void retireWithCommitTime(PositionState position, long timeMs) {
         position.discardUnconvertedCommits();
         Checkpoint local = position.findCheckpoint(scope.site());
         if (local != null && local.version().kind() != CheckpointVersion.Kind.RETIRED) {
-            long timeMs = deleted && position.group.isLastActiveSite() ? position.group.commitTimestampMs : 0;
             CheckpointVersion version =
                     local.version().withDetails(local.version().details().withLastCommitTime(timeMs));
             setLocalCheckpoint(position, local.withVersion(internVersion(version.toRetired())));
