@@ -297,6 +297,7 @@ final class PositionMirror {
         long nowNanos = scheduler.getNanoTime();
         boolean complete = !localOwners.isEmpty();
         long translatedNanos = complete ? nowNanos : source.translatedNanos;
+        long unvalidatedNanos = nowNanos;
         int groupCount = 0;
         int conflictCount = 0;
         long clampedCount = 0;
@@ -305,6 +306,7 @@ final class PositionMirror {
             groupCount += figures.groups.size();
             conflictCount += figures.conflictGroups.size();
             clampedCount += figures.clampedCount;
+            unvalidatedNanos = Math.min(unvalidatedNanos, figures.getOldestUnvalidatedNanos());
             Long shardNanos = shard.getTranslatedNanos(name);
             translatedNanos = Math.min(translatedNanos, shardNanos == null ? source.translatedNanos : shardNanos);
             complete &= shardNanos != null;
@@ -320,13 +322,14 @@ final class PositionMirror {
             source.initialImportComplete = imported || nowNanos - source.snapshotNanos > MAX_READINESS_DELAY_NANOS;
         }
         return new CheckpointStatus(
-                name,
-                groupCount,
-                clampedCount,
-                conflictCount,
-                source.translatedCount,
-                TimeUnit.NANOSECONDS.toMillis(nowNanos - translatedNanos),
-                source.initialImportComplete);
+                        name,
+                        groupCount,
+                        clampedCount,
+                        conflictCount,
+                        source.translatedCount,
+                        TimeUnit.NANOSECONDS.toMillis(nowNanos - translatedNanos),
+                        source.initialImportComplete)
+                .withValidationAge(TimeUnit.NANOSECONDS.toMillis(nowNanos - unvalidatedNanos));
     }
 
     private void countTranslation(Checkpoint checkpoint) {

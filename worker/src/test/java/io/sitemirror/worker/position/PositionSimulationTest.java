@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.testing.Seeds;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -16,9 +15,6 @@ import org.junit.jupiter.api.Test;
 
 /** Runs {@link PositionSimulation} for the seeds that {@link Seeds} selects. */
 public class PositionSimulationTest {
-    /** By seed, the open defects that journal/position-simulation.md lists. {@link #main} exempts none. */
-    private static final Map<Long, Set<Oracle>> KNOWN_VIOLATIONS = Map.of(111L, Set.of(Oracle.REPORTED_AGE));
-
     /** Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed and the count. */
     public static void main(String[] arguments) {
         System.setProperty(
@@ -40,7 +36,7 @@ public class PositionSimulationTest {
             OracleResults results = statistics.runSeed(seed);
             assertThat(results.violations.keySet())
                     .as("violations %s", results.violations)
-                    .isEqualTo(KNOWN_VIOLATIONS.getOrDefault(seed, Set.of()));
+                    .isEmpty();
         });
         System.out.print(statistics.formatTable());
         for (Oracle oracle : Oracle.values()) {

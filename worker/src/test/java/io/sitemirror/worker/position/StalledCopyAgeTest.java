@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.testing.KnownBug;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
@@ -32,7 +31,18 @@ class StalledCopyAgeTest {
         north.findLog(PARTITION).log.electLeader();
         commitLogEnd(1);
 
-        KnownBug.expectFailure("age-of-position-below-stalled-copy-end", "age from north", this::assertReflectedOrOld);
+        assertReflectedOrOld();
+        assertThat(east.getReportedStatus()).allMatch(status -> status.computeImportAgeMs() < 3_000);
+
+        east.killWorkers();
+        east.restoreWorkers();
+        mesh.advanceSeconds(8);
+        assertReflectedOrOld();
+        assertThat(east.getReportedStatus()).allMatch(status -> status.computeImportAgeMs() < 3_000);
+
+        east.feedStalled = false;
+        mesh.advanceSeconds(10);
+        assertThat(east.getReportedStatus()).allMatch(status -> status.ageMs() < 3_000);
     }
 
     /** The interceptor would drop every record of the copy, including a tail that the election may have replaced. */
