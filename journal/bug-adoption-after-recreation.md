@@ -29,8 +29,9 @@ changed its records, or if retention deleted that record but not those that a ki
 **An emptied remote topic.** "It has no evidence at all" was a wrong guess. MirrorMaker 2 stored its progress after the records below it were produced, so the time of that progress, plus 5 s,
 replaces the largest timestamp (`MirrorMakerAdopterTest.timeOfTheProgressBoundsTheTimestampsOfAnEmptiedTopic`). If the last record has a timestamp further in the future, the origin's retained records are copied again.
 
-**A reloaded origin.** After a clean stop, the record at the progress is the last adopted one. If others follow it and `start` is `earliest`, the key and value at offset 0 of both logs must be equal too
+**A reloaded origin.** After a clean stop, the record at the progress is the last adopted one. If others follow it and `start` is `earliest`, the key and value at offset 0 of both logs must be equal too, or the origin's must be among the adopted ones
 (`copiesAReloadedOriginFromItsStartIfItsFirstRecordWasNotAdopted`). The topic of a killed MirrorMaker 2 that had started at `latest` is thus copied again unless `start` says so.
+Its logs equal those of the reloaded origin, so that trades a silent loss for reported duplicates (`continuesAfterAKilledMirrorMakerThatStartedLate` is expected to fail).
 A first version also compared the timestamps, and failed `continuesIfTheCopyHasDeletedARecordWithALaterTimestamp`.
 
 **What no worker can know.** Kafka stores no creation time of a topic, and the progress has no topic ID, so the records are the only evidence. A new origin with old timestamps and an emptied remote topic

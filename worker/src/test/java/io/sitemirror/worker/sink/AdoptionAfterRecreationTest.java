@@ -202,6 +202,30 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
         assertThat(target.getCopiedHeaders(0)).hasSize(2);
     }
 
+    /** MirrorMaker 2 copied the whole new origin after the former one, and was killed. */
+    @Test
+    void continuesIfTheRemoteTopicStartsWithAFormerOrigin() {
+        origin.appendRecords(createEarlierRecords(202));
+        copy.appendRecords(createEarlierRecords(202));
+        setPrefix(402, 100);
+        runSink();
+        assertThat(target.getCopiedHeaders(0)).hasSize(2);
+    }
+
+    /** It copied origin offsets 100 to 299, so only those after its progress may repeat. */
+    @Test
+    void continuesAfterAKilledMirrorMakerThatStartedLate() {
+        origin.appendRecords(createEarlierRecords(100));
+        origin.appendRecords(createRecords(200, 100));
+        runSink();
+        expectFailure(
+                "adoption-after-recreation",
+                "records below the progress",
+                () -> assertThat(target.getCopiedHeaders(0))
+                        .as("records below the progress")
+                        .noneMatch(header -> header.offset() >= 100 && header.offset() < 200));
+    }
+
     @Test
     void continuesIfOnlyTheOriginRetainsItsFirstRecord() {
         origin.appendRecords(createEarlierRecords(1));

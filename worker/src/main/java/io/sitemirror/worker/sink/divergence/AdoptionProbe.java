@@ -67,11 +67,20 @@ public final class AdoptionProbe implements Cancellable {
             }
             OriginRecord firstRecord = block.records().get(0);
             cancel();
+            searchContent(firstRecord, 1, differs -> {
+                if (differs) {
+                    // The remote topic can start with the records of an origin that MirrorMaker 2 saw being replaced.
+                    searchContent(firstRecord, prefix.copyEndOffset(), AdoptionProbe.this::reportResult);
+                } else {
+                    reportResult(false);
+                }
+            });
+        }
+
+        /** A prefix with an unlimited timestamp is searched by key and value only. */
+        private void searchContent(OriginRecord record, long copyEndOffset, Consumer<Boolean> onAbsence) {
             operation = new AdoptedRecordSearch(
-                    scope,
-                    new AdoptedPrefix(1, prefix.originEnd(), Long.MAX_VALUE),
-                    firstRecord,
-                    AdoptionProbe.this::reportResult);
+                    scope, new AdoptedPrefix(copyEndOffset, prefix.originEnd(), Long.MAX_VALUE), record, onAbsence);
         }
 
         @Override

@@ -23,6 +23,8 @@ final class PurgeMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(PurgeMonitor.class);
     private static final long SCAN_INTERVAL_NANOS = Duration.ofMinutes(5).toNanos();
 
+    private static final long RETRY_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
     /** Half of a copy's bound. The other half covers an outage of the workers. */
     private static final Duration MAX_RECORD_AGE = Duration.ofHours(84);
 
@@ -73,6 +75,7 @@ final class PurgeMonitor {
             throw e;
         } catch (KafkaException e) {
             LOG.warn("Cannot read the first records of the repartition topics: {}", e.toString());
+            nextScanNanos = context.nanoClock().getAsLong() + RETRY_INTERVAL_NANOS;
             if (previous == null) {
                 setUnpurged(partitions.stream());
             }
