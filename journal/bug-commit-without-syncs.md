@@ -13,7 +13,10 @@ the other sites moved the group past the lost records that they held. The last c
 
 **Tests.** `UnavailableSyncsTest`, `CheckpointUpdateTest.checkpointGetsTheLossThatItsCopysSyncsShowLater`.
 
-**Open.** A group that first passes a loss while the syncs are unavailable skips those records if it also moves in that time, or if the syncs never return.
-No local data then shows the loss. `OpenTranslationBugTest.commitAfterALossHasItsGapWithoutTheSyncs` shows it.
+**Second fix.** A group that first passed a loss while the syncs were unavailable still skipped if it moved in that time, or if they never returned. Workers now also get gaps from a
+[second topic](bug-gap-lost-in-crash.md#power-loss); see `GapDurabilityTest`.
+
+**Open.** Both topics can be unavailable at once. A sink that took over during the outage also stores nothing, because its incomplete map would outrank the stored one.
+`GapDurabilityTest.lossAfterATakeoverDuringAnOutageOfTheSyncsIsInCommits` is expected to fail; no fix of that case was attempted.
 
 **Cost.** Each new loss evaluates the positions of its partition again.

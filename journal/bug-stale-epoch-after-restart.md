@@ -20,3 +20,12 @@ record 21 instead of 74. That lasted five minutes, or for good if the group stop
 **Open.** If all workers of the site were down during the leader change, no commit gets a verdict for five minutes. Without a sample, such a commit looks exactly like one in a lost tail, and
 trusting it would skip records.
 `OpenTranslationBugTest.staleEpochIsExactAtAWorkerThatStartedAfterTheElection` is expected to fail.
+
+## Why no fix is possible
+
+Two histories leave the same log, commit and samples if producers set old timestamps. In one, epoch 0 ends cleanly at offset 100, and a Sarama client reads to 150. In the other, epoch 0 reaches 150
+after the last sample, a Java client reads that far, and an unclean election replaces the offsets from 100 on. Both commit 150 in epoch 0. The first needs position 150, which makes the second skip 50 records.
+
+The same holds for a commit that a worker converts before its metadata shows the election, which `PositionSimulationTest` found. It stays at the epoch's end until the next commit.
+Converting it again would also apply to each commit from the last seconds before an unclean election, which is correct now. That would trade a repeat for a skip, and was not built.
+`StaleEpochRestartTest.commitThatPrecedesTheWorkersMetadataUpdateIsExact` is expected to fail.

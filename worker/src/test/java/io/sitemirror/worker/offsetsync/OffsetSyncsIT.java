@@ -36,6 +36,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +144,21 @@ class OffsetSyncsIT {
                             .offset())
                     .isPositive();
         });
+    }
+
+    @Test
+    void createsAGapTopicThatIsFlushedAtEachWrite() {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, SyncTopic.GAPS.topic());
+
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(admin.describeConfigs(List.of(resource))
+                                .all()
+                                .get()
+                                .get(resource)
+                                .get(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG)
+                                .value())
+                        .isEqualTo("1"));
     }
 
     private TopicDescription describeSyncTopic() throws Exception {

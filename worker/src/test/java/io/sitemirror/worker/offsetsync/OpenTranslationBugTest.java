@@ -4,10 +4,8 @@ import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.testing.KnownBug;
-import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,22 +21,6 @@ class OpenTranslationBugTest extends SyncScenario {
                 .offset();
 
         expectOffset("stale-epoch-after-restart", offset, 180, 100);
-    }
-
-    @Test
-    void commitAfterALossHasItsGapWithoutTheSyncs() {
-        recorder.recordLoss(createPosition(200));
-        copyRecords(200, 210);
-        site.advanceSeconds(1);
-        site.getSyncLog().setHealth(SimulatedLog.Health.LEADERLESS);
-
-        List<OriginGap> gaps =
-                convertCommitAfter(COPY, 16, -1, createOriginCommit(105)).gaps();
-
-        KnownBug.expectFailure(
-                "commit-without-syncs",
-                "gaps",
-                () -> assertThat(gaps).as("gaps").isNotEmpty());
     }
 
     /** The origin lost the offsets from 104 on before the committing site had copied them. The group has no offset in the copy. */
@@ -66,20 +48,6 @@ class OpenTranslationBugTest extends SyncScenario {
         ConvertedCommit commit = sink.translator.convertCommit(ORIGIN, 150, 0, timestampMs);
 
         expectOffset("unseen-lost-tail", translateCommit(ORIGIN, commit).offset(), 100, 150);
-    }
-
-    @Test
-    void divergenceSurvivesAPowerLossOfTheSyncs() {
-        long durableEndOffset = site.getSyncLog().getEndOffset();
-        recorder.recordStart(createPosition(104));
-        site.copyRecord(recorder, new OriginHeader(origin.getTopicId(), 1, 112));
-        site.advanceSeconds(1);
-        sink.process.kill();
-        site.getSyncLog().truncate(durableEndOffset);
-        takeOver();
-        ConvertedCommit commit = new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 113), true, List.of());
-
-        expectOffset("gap-lost-in-crash", translateCommit(COPY, commit).offset(), 5, 13);
     }
 
     private static void expectOffset(String slug, long offset, long expectedOffset, long wrongOffset) {

@@ -63,7 +63,7 @@ public class SimulatedOffsetSyncs implements SyncTopic, LeaderEpochs {
     public void findTopic(String name, boolean create, Consumer<Uuid> onResult) {
         TopicPartition firstPartition = new TopicPartition(name, 0);
         if (create && cluster.getLog(firstPartition) == null) {
-            cluster.createTopic(name, name.equals(LEGACY_NAME) ? LEGACY_PARTITION_COUNT : PARTITION_COUNT);
+            cluster.createTopic(name, SyncTopic.getPartitionCount(name));
         }
         SimulatedLog log = cluster.getLog(firstPartition);
         onResult.accept(log == null ? null : log.getTopicId());

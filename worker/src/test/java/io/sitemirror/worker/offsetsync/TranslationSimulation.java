@@ -46,7 +46,7 @@ final class TranslationSimulation {
     /** The points of divergence that the sink recorded. */
     private final List<OriginGap> divergences = new ArrayList<>();
 
-    /** Those that a power loss may have removed from the syncs, or whose wait timed out. */
+    /** Those whose wait timed out. */
     private final Set<OriginGap> losableDivergences = new HashSet<>();
 
     private final Set<Integer> supersededNumbers = new HashSet<>();
@@ -172,7 +172,6 @@ final class TranslationSimulation {
     }
 
     private void losePower() {
-        losableDivergences.addAll(divergences);
         site.getSyncLog().truncate(site.getSyncLog().getEndOffset() - random.nextInt(5));
         sinkWorker.process.kill();
         sinkWorker = site.startWorker();

@@ -3,9 +3,11 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +55,18 @@ class StaleEpochRestartTest {
         mesh.advanceSeconds(10);
 
         commitAndAssertTranslation(site);
+    }
+
+    @Test
+    void commitThatPrecedesTheWorkersMetadataUpdateIsExact() {
+        CopyingSite site = mesh.getSite("north");
+        site.addPartition(PARTITION.topic());
+        mesh.advanceSeconds(16);
+        commitAndAssertTranslation(site);
+        site.findLog(PARTITION).log.electLeader();
+        mesh.advanceSeconds(2);
+
+        KnownBug.expectFailure("stale-epoch-after-restart", "but was", () -> commitAndAssertTranslation(site));
     }
 
     private void commitAndAssertTranslation(CopyingSite site) {

@@ -254,8 +254,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         private boolean provisional = true;
         private @Nullable RangeArchiver archiver;
 
-        /** The version of the snapshot with the last gap, until the index has it. */
-        private @Nullable SyncVersion gapVersion;
+        /** The snapshot with the last gap, until it is stored. */
+        private @Nullable OffsetMap gapSnapshot;
 
         private long gapNanos;
 
@@ -402,17 +402,17 @@ public final class BatchingSyncRecorder implements SyncRecorder {
 
         @Override
         public boolean isGapUnstored() {
-            if (gapVersion != null
-                    && (!gapVersion.isAfter(store.getIndex().getMap(copy).getVersion())
+            if (gapSnapshot != null
+                    && (store.isGapStored(copy, gapSnapshot)
                             || scheduler.getNanoTime() - gapNanos > GAP_STORE_TIMEOUT.toNanos())) {
-                gapVersion = null;
+                gapSnapshot = null;
             }
-            return gapVersion != null;
+            return gapSnapshot != null;
         }
 
         private void awaitGap(OffsetMap snapshot) {
-            gapNanos = gapVersion == null ? scheduler.getNanoTime() : gapNanos;
-            gapVersion = snapshot.getVersion();
+            gapNanos = gapSnapshot == null ? scheduler.getNanoTime() : gapNanos;
+            gapSnapshot = snapshot;
         }
 
         @Override

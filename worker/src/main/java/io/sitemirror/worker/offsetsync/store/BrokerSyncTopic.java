@@ -86,13 +86,19 @@ public final class BrokerSyncTopic implements SyncTopic {
             return;
         }
         boolean legacy = name.equals(LEGACY_NAME);
-        Map<String, String> configs = Map.of(
-                TopicConfig.SEGMENT_BYTES_CONFIG,
-                Integer.toString(legacy ? LEGACY_SEGMENT_BYTES : SEGMENT_BYTES),
-                TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
-                COMPACTION_LAG_MS);
+        Map<String, String> configs = name.equals(GAPS.topic())
+                ? Map.of(
+                        TopicConfig.SEGMENT_BYTES_CONFIG,
+                        Integer.toString(SEGMENT_BYTES),
+                        TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG,
+                        "1")
+                : Map.of(
+                        TopicConfig.SEGMENT_BYTES_CONFIG,
+                        Integer.toString(legacy ? LEGACY_SEGMENT_BYTES : SEGMENT_BYTES),
+                        TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
+                        COMPACTION_LAG_MS);
         FaultHandler.guardStage(internalTopics
-                .ensureTopic(name, legacy ? LEGACY_PARTITION_COUNT : PARTITION_COUNT, configs)
+                .ensureTopic(name, SyncTopic.getPartitionCount(name), configs)
                 .thenAccept(description -> {
                     topicIds.put(name, description.topicId());
                     onResult.accept(description.topicId());

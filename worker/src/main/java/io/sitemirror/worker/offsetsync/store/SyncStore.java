@@ -7,6 +7,7 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.SyncProgress;
+import io.sitemirror.worker.offsetsync.map.SyncVersion;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -56,11 +58,15 @@ public final class SyncStore {
     private final RangeArchive archive = new RangeArchive();
     private final SyncTopicReaders shardReaders;
     private final SyncTopicReaders legacyReaders;
+    private final GapSnapshots gapSnapshots;
     private final SyncTopic topic;
     private final Map<TopicPartition, SyncWriter> writers = new HashMap<>();
 
     /** The partition of {@link SyncTopic#NAME} in which each copy's snapshot was read. */
     private final Map<CopyId, TopicPartition> partitionsByCopy = new HashMap<>();
+
+    /** The version of each copy's newest snapshot in its shard. */
+    private final Map<CopyId, SyncVersion> shardVersions = new ConcurrentHashMap<>();
 
     /** The last snapshots that this process wrote, for a worker of the first release that joins later. */
     private final Map<CopyId, OffsetMap> ownSnapshots = new HashMap<>();
@@ -93,8 +99,10 @@ public final class SyncStore {
                 problems,
                 this::applyRecords,
                 partition -> writeLegacySnapshots());
+        gapSnapshots = new GapSnapshots(scheduler, reader, topic, problems, index, this::applyRecords);
         scheduler.execute(() -> {
             shardReaders.checkTopic(true);
+            gapSnapshots.startReading();
             legacyReaders.checkTopic(false);
             scheduler.scheduleRepeatedly(CLEANUP_INTERVAL, this::removeDeletedCopies);
         });
@@ -149,7 +157,15 @@ public final class SyncStore {
      * call. If a partition does not answer, runs {@code onStall} before that, possibly more than once.
      */
     void runWhenCaughtUp(int shard, Executor executor, Runnable task, Runnable onStall) {
-        scheduler.execute(() -> waitForReaders(getReaders(shard).toList(), executor, task, onStall));
+        scheduler.execute(() -> gapSnapshots.runWhenLoaded(
+                () -> waitForReaders(getReaders(shard).toList(), executor, task, onStall),
+                () -> executor.execute(onStall)));
+    }
+
+    /** Returns whether the shard has {@code snapshot} or a later one, and {@link SyncTopic#GAPS} has its gaps. */
+    boolean isGapStored(CopyId copy, OffsetMap snapshot) {
+        SyncVersion version = shardVersions.get(copy);
+        return version != null && !snapshot.getVersion().isAfter(version) && gapSnapshots.hasGaps(copy, snapshot);
     }
 
     TopicCatalog getCatalog() {
@@ -160,6 +176,7 @@ public final class SyncStore {
         scheduler.execute(() -> {
             ownSnapshots.put(copy, map);
             getWriter(shard).writeSnapshot(copy, map);
+            gapSnapshots.writeNewGaps(copy, map);
             if (legacyWorkers) {
                 getWriter(SyncTopic.LEGACY_SNAPSHOTS).writeSnapshot(copy, map);
             }
@@ -168,7 +185,10 @@ public final class SyncStore {
 
     /** Makes every worker discard the syncs of {@code copy}, whatever their version. */
     void deleteSyncs(int shard, CopyId copy) {
-        scheduler.execute(() -> getWriter(shard).writeTombstones(copy, archive.getSlots(copy)));
+        scheduler.execute(() -> {
+            getWriter(shard).writeTombstones(copy, archive.getSlots(copy));
+            gapSnapshots.deleteSnapshot(copy);
+        });
     }
 
     /** One task appends to all shards, so that they share one request per broker. */
@@ -256,6 +276,8 @@ public final class SyncStore {
             if (value != null) {
                 index.applySnapshot(copy, SyncCodec.decodeSnapshot(value));
             }
+        } else if (partition.equals(SyncTopic.GAPS)) {
+            gapSnapshots.applyRecord(copy, value == null ? null : SyncCodec.decodeSnapshot(value));
         } else if (key.remaining() != SyncCodec.BLOCK_KEY_SIZE) {
             applySnapshot(partition, copy, value == null ? null : SyncCodec.decodeSnapshot(value));
         } else if (value == null) {
@@ -273,6 +295,7 @@ public final class SyncStore {
             markOutdated(partition, copy);
         } else {
             index.applySnapshot(copy, snapshot);
+            shardVersions.put(copy, snapshot.getVersion());
             outdatedCopies.remove(copy);
             getWriter(partition).cancelRewrite(copy, snapshot);
         }
@@ -312,6 +335,7 @@ public final class SyncStore {
         index.removeCopy(copy);
         outdatedCopies.remove(copy);
         partitionsByCopy.remove(copy);
+        shardVersions.remove(copy);
         ownSnapshots.remove(copy);
     }
 
@@ -329,6 +353,7 @@ public final class SyncStore {
                 .filter(copy -> !topicIds.contains(copy.topicId()))
                 .collect(Collectors.toSet());
         missingCopies.stream().filter(deletedCopies::contains).forEach(copy -> {
+            gapSnapshots.deleteSnapshot(copy);
             TopicPartition partition = partitionsByCopy.get(copy);
             if (partition == null) {
                 removeCopy(copy);
