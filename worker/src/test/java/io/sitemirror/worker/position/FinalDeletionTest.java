@@ -1,6 +1,10 @@
 package io.sitemirror.worker.position;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +69,56 @@ class FinalDeletionTest extends CommitScenario {
         assertPositions(400, 400, 400);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedOffsetOfATopicThatAnAssignGroupHasNotCommittedSinceItsMoveStaysDeleted(boolean replayed) {
+        moveAssignGroupToEast();
+        if (replayed) {
+            east.killWorkers();
+        }
+
+        removeOffsetAtEast();
+
+        assertPositions(100, -1, 100);
+        assertThat(mesh.sites).map(site -> site.fetchPosition(GROUP, "east")).containsOnly(7L);
+    }
+
+    @Test
+    void translationThatExpiresWithoutAWorkerIsRestoredWhereTheGroupLastRan() {
+        moveAssignGroupToEast();
+        east.killWorkers();
+        mesh.advanceSeconds(180);
+
+        removeOffsetAtEast();
+
+        assertPositions(100, 100, 100);
+    }
+
+    /** That ends the seed's hold on the retention of a copy. */
+    @Test
+    void seedThatIsDeletedWhereTheGroupRunsCanBeDeletedEverywhere() {
+        TopicPartition partition = new TopicPartition("harbor.orders-eu", 0);
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(north, 200);
+        List<SimulatedSite> sites = List.of(north, east);
+        sites.forEach(FinalDeletionTest::setOffsetRetention);
+        sites.forEach(site -> SeedingTest.addCopies(site, "orders-eu"));
+        mesh.advanceSeconds(5);
+
+        for (SimulatedSite site : sites) {
+            assertThat(site.coordinator.fetchOffset(GROUP, partition)).isNotNull();
+            site.coordinator.commitOffset(GROUP, partition, null);
+            mesh.advanceSeconds(3);
+        }
+        commitAndWait(north, 300);
+        mesh.advanceSeconds(70);
+
+        assertThat(sites)
+                .map(site -> site.coordinator.fetchOffset(GROUP, partition))
+                .containsOnlyNulls();
+        assertPositions(300, 300, 300);
+    }
+
     private void endCut(boolean takeover) {
         if (takeover) {
             mesh.advanceSeconds(12);
@@ -72,5 +126,22 @@ class FinalDeletionTest extends CommitScenario {
         }
         mesh.restoreAll();
         mesh.advanceSeconds(15);
+    }
+
+    private void moveAssignGroupToEast() {
+        setOffsetRetention(east);
+        east.commitPosition(GROUP, "east", 7);
+        mesh.advanceSeconds(15);
+    }
+
+    private void removeOffsetAtEast() {
+        east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
+        east.restoreWorkers();
+        setOffsetRetention(east);
+        mesh.advanceSeconds(10);
+    }
+
+    private static void setOffsetRetention(SimulatedSite site) {
+        site.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(3)));
     }
 }

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -271,6 +273,27 @@ class GroupDeletionTest extends CommitScenario {
         runConsumer(north, ORIGIN, position);
 
         deleteTopicAtNorth();
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+
+        assertPositions(-1, position, position);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 20", "true, 1000", "true, 20"})
+    void lastPositionInARecreatedTopicReachesASiteThatWasCutOff(boolean ranAtEast, long position) {
+        if (ranAtEast) {
+            runConsumer(east, ORIGIN, 200);
+        }
+        mesh.isolateSite(harbor);
+        harbor.killWorkers();
+        runConsumer(north, ORIGIN, position);
+        deleteTopicAtNorth();
+        OriginTopic recreated = new OriginTopic(ORIGIN, "orders", new Uuid(2, 2), 1, Map.of());
+        north.catalog.set(new TopicCatalog(
+                true, Map.of("orders", recreated), north.catalog.get().remoteTopics(), Map.of()));
+        mesh.advanceSeconds(3);
+
         mesh.restoreAll();
         mesh.advanceSeconds(10);
 

@@ -7,6 +7,7 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.CommitDetails;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -69,9 +70,25 @@ class GroupLifecycleTest extends CommitScenario {
     }
 
     /** With null gaps, a seed translates to the start of the topic's last incarnation, and with none to the log start. */
-    @Test
-    void seedInACopyHasPassedNoFormerIncarnation() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seedInACopyHasPassedNoFormerIncarnation(boolean storedByFormerRelease) {
         runConsumer(harbor, ORIGIN, 200);
+        if (storedByFormerRelease) {
+            getRunningShards(harbor)
+                    .forEach(shard -> shard.state
+                            .getPositions(harbor.getPartition("east"))
+                            .forEach(position -> {
+                                Checkpoint seed = position.findCheckpoint("harbor");
+                                shard.state.setLocalCheckpoint(
+                                        position,
+                                        seed.withVersion(seed.version().withDetails(CommitDetails.UNKNOWN)));
+                            }));
+            mesh.advanceSeconds(3);
+            harbor.killWorkers();
+            harbor.restoreWorkers();
+            mesh.advanceSeconds(8);
+        }
 
         assertThat(getRunningShards(north).stream()
                         .flatMap(shard -> shard.state.getPositions(north.getPartition("east")).stream())

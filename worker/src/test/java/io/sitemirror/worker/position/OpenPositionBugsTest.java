@@ -86,17 +86,6 @@ class OpenPositionBugsTest extends CommitScenario {
     }
 
     @Test
-    void deletedOffsetOfATopicThatAnAssignGroupHasNotCommittedSinceItsMoveStaysDeleted() {
-        east.commitPosition(GROUP, "east", 7);
-        mesh.advanceSeconds(10);
-
-        east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
-        mesh.advanceSeconds(5);
-
-        expectPosition(AMBIGUOUS, east, -1, 100);
-    }
-
-    @Test
     void restartOfAllBrokersAndWorkersReplacesNoOffsetOfAMemberThatHasNotCommitted() {
         north.joinGroup(GROUP, List.of(ORIGIN));
         mesh.advanceSeconds(2);

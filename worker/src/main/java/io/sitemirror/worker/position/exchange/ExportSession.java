@@ -233,7 +233,8 @@ public final class ExportSession implements ConnectionHandler {
             OriginPartition origin = scope.findExportedOrigin(position.partition, connection.getPeerSite());
             if (checkpoint != null
                     && checkpoint.version().kind() == CheckpointVersion.Kind.RETIRED
-                    && scope.isDeletedOrigin(position.partition.topic(), connection.getPeerSite())) {
+                    && scope.isDeletedOrigin(
+                            position.partition.topic(), checkpoint.position().topicId(), connection.getPeerSite())) {
                 origin = new OriginPartition(scope.site(), position.partition.topic(), position.partition.partition());
                 CheckpointVersion version = checkpoint.version();
                 checkpoint = checkpoint.withVersion(

@@ -100,6 +100,7 @@ final class Seeder {
         // A group that never commits chooses its start at every restart, and does so at another site too.
         Map<TopicPartition, Reason> seeds = Map.of();
         if (group.included && hasCommit) {
+            group.positions.values().forEach(this::upgradeSeed);
             Map<String, Integer> counts =
                     group.seeded || group.getTopicsToSeed().isEmpty()
                             ? previousPartitionCounts
@@ -181,6 +182,7 @@ final class Seeder {
     private void retireSeeds(GroupState group) {
         if (group.positions.values().stream().anyMatch(position -> position.hasCheckpoints() && isRetired(position))) {
             boolean hasLocalOffset = group.hasLocalOffset();
+            group.positions.values().forEach(position -> state.applyMerge(position, position.mergeVersions()));
             group.positions.values().stream()
                     .filter(position -> !(hasLocalOffset && position.isSeedPresumed()))
                     .forEach(position -> state.retireLocalCheckpoint(position, /* deleted= */ true));
@@ -444,6 +446,19 @@ final class Seeder {
         return state.getScope().isOrigin(partition)
                 ? seed
                 : state.internVersion(seed.withDetails(new CommitDetails(null, true, List.of())));
+    }
+
+    /** Former releases did not mark their seeds in copies. */
+    private void upgradeSeed(PositionState position) {
+        Checkpoint own = position.findCheckpoint(state.getScope().site());
+        if (own != null
+                && own.version().kind() == CheckpointVersion.Kind.SEED
+                && own.version().details().gaps() == null
+                && own.position().offset() == 0
+                && position.getUnconvertedCommit() == null
+                && !state.getScope().isOrigin(position.partition)) {
+            state.setLocalCheckpoint(position, own.withVersion(markCopy(own.version(), position.partition)));
+        }
     }
 
     private boolean hasRecentCommit(GroupState group, String topic) {

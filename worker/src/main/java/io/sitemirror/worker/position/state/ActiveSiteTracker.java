@@ -84,7 +84,8 @@ final class ActiveSiteTracker {
         if (version.kind() == CheckpointVersion.Kind.RETIRED
                 && isAfter(
                         toLocalTime(version.site(), version.details().lastCommitTimeMs()), group.commitTimestampMs)) {
-            addLaterSite(group, version.site());
+            group.laterSites = List.of();
+            setLastActiveSite(group, false);
         }
         if (version.passive()
                 || (version.kind() == CheckpointVersion.Kind.SEED && !position.lacksRewind(version.lineage()))) {
@@ -159,15 +160,22 @@ final class ActiveSiteTracker {
         }
     }
 
-    /** Returns the current commit if it is this site's latest, and lacks the time of the group's last commit. */
+    /** Returns the local commit if it lacks the time of the group's last commit, and no translation is going to replace it. */
     private @Nullable Checkpoint findCommitWithoutTime(PositionState position) {
-        Checkpoint current = position.hasOwnCommit() && position.getUnconvertedCommit() == null
-                ? position.mergeVersions().findCurrentCommit(position.getCheckpoints())
+        Checkpoint own = position.hasOwnCommit() && position.getUnconvertedCommit() == null
+                ? position.findCheckpoint(state.getScope().site())
                 : null;
-        return current != null
-                        && current.getSite().equals(state.getScope().site())
-                        && current.version().details().lastCommitTimeMs() == 0
-                ? current
+        if (own == null || own.version().details().lastCommitTimeMs() != 0) {
+            return null;
+        }
+        MergeResult merge = position.mergeVersions();
+        Checkpoint current = merge.findCurrentCommit(position.getCheckpoints());
+        boolean replaced = position.getCheckpoints().stream()
+                .anyMatch(other -> !other.equals(own)
+                        && other.isAtOrAfter(own)
+                        && other.version().continuesRun(own.version()));
+        return current != null && merge.includesSite(own.getSite()) && own.isAtOrAfter(current) && !replaced
+                ? own
                 : null;
     }
 

@@ -128,9 +128,12 @@ public record MirrorScope(
                 : new OriginPartition(topic.originSite(), topic.originName(), partition.partition());
     }
 
-    /** Returns whether {@code name} is that of a deleted topic of this site, of which {@code target} may hold a copy. */
-    public boolean isDeletedOrigin(String name, String target) {
-        return !topics.containsKey(name)
+    /** Returns whether this site has deleted its topic {@code name} with {@code topicId}, and {@code target} may hold a copy. */
+    public boolean isDeletedOrigin(String name, Uuid topicId, String target) {
+        Topic current = topics.get(name);
+        return (current == null
+                        || (current.originSite().equals(site)
+                                && !current.originId().equals(topicId)))
                 && !excludedTopics.contains(name)
                 && !isCopyName(name)
                 && config.topics().isIncluded(name)
