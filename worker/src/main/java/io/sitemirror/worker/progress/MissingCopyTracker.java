@@ -140,7 +140,8 @@ public final class MissingCopyTracker {
                             : new CatchUpStatus(
                                     catchUp.laggingPartitionCount() + missingCount,
                                     Math.min(catchUp.unchangedMs(), nowMs - changeMs),
-                                    catchUp.joiningPartitionCount()));
+                                    catchUp.joiningPartitionCount()),
+                    flow.sitePartitionCount() + missingCount);
         }
 
         private static boolean isConnected(WorkerSample sample, String origin) {

@@ -292,6 +292,14 @@ final class SinkTask {
                 recordMarginMs,
                 catchUpTrackersByOrigin
                         .computeIfAbsent(origin, unused -> new CatchUpTracker(nowNanos))
-                        .updateStatus(queues, nowNanos));
+                        .updateStatus(queues, nowNanos),
+                countExportedPartitions(origin));
+    }
+
+    private int countExportedPartitions(String origin) {
+        return catalog.get().remoteTopics().values().stream()
+                .filter(copy -> copy.exported() && copy.origin().site().equals(origin))
+                .mapToInt(copy -> Math.min(copy.partitionCount(), copy.origin().partitionCount()))
+                .sum();
     }
 }

@@ -14,6 +14,7 @@ package io.sitemirror.worker.status;
  * @param initialCopyPending whether a partition has not caught up since its takeover
  * @param retentionMarginMs the smallest origin retention time minus lag, or {@link Long#MAX_VALUE} if unlimited
  * @param recordMarginMs the same by the timestamps of the next records, for partitions that have not caught up
+ * @param sitePartitionCount partitions of all shards, whatever their owners; 0 from earlier releases
  */
 public record FlowStatus(
         String origin,
@@ -28,10 +29,11 @@ public record FlowStatus(
         boolean initialCopyPending,
         long retentionMarginMs,
         long recordMarginMs,
-        CatchUpStatus catchUp) {
+        CatchUpStatus catchUp,
+        int sitePartitionCount) {
     private static final long MAX_BACKLOG_AGE_MS = 5_000;
 
-    /** Creates a status without a {@code recordMarginMs}. */
+    /** Creates a status without a {@code recordMarginMs} and a {@code sitePartitionCount}. */
     public FlowStatus(
             String origin,
             int partitionCount,
@@ -58,7 +60,8 @@ public record FlowStatus(
                 initialCopyPending,
                 retentionMarginMs,
                 Long.MAX_VALUE,
-                catchUp);
+                catchUp,
+                0);
     }
 
     public boolean hasKnownBacklog() {
@@ -101,6 +104,7 @@ public record FlowStatus(
                 copyPending,
                 retentionMarginMs == Long.MAX_VALUE ? retentionMarginMs : retentionMarginMs - (newLagMs - lagMs),
                 recordMarginMs,
-                newCatchUp);
+                newCatchUp,
+                sitePartitionCount);
     }
 }

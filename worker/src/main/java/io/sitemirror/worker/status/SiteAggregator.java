@@ -88,7 +88,7 @@ public final class SiteAggregator {
                 && flows.getCurrent().filter(FlowStatus::hasKnownBacklog).count() >= workerCount;
         return new SiteStatus.Flow(
                 origin,
-                flows.getSum(FlowStatus::partitionCount),
+                Math.max(flows.getSum(FlowStatus::partitionCount), flows.getMax(FlowStatus::sitePartitionCount)),
                 flows.getSum(FlowStatus::activePartitionCount),
                 flows.getSum(FlowStatus::blockedPartitionCount),
                 flows.getRate(FlowStatus::copiedRecords),

@@ -23,6 +23,8 @@ public record SiteStatus(
     /**
      * The sum of all workers' {@link FlowStatus} for one origin.
      *
+     * @param partitionCount includes the shards that no worker with the current assignment reports
+     * @param activePartitionCount those that such a worker reports as active
      * @param backlogRecords null if it is unknown
      * @param backlogAgeMs time since the backlog was last known
      * @param lagMs {@link #UNKNOWN_LAG_MS} if it is unknown

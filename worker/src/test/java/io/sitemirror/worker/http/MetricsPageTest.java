@@ -33,7 +33,8 @@ class MetricsPageTest {
                 true,
                 58_000,
                 7_000,
-                new CatchUpStatus(laggingCount, 0, 1 - laggingCount));
+                new CatchUpStatus(laggingCount, 0, 1 - laggingCount),
+                0);
         WorkerSample sample = new WorkerSample(
                 0,
                 List.of(flow),

@@ -141,6 +141,8 @@ class TakeoverStatusTest {
     void partitionsOfAWorkerThatAwaitsItsAssignmentAreCounted() {
         assignShards(SELF, OTHER);
         List<WorkerInfo> owners = List.of(SELF, OTHER);
+        FlowStatus flow = new FlowStatus(
+                "north", 3, 3, 0, 0, 0, 0, 0, 500, false, Long.MAX_VALUE, Long.MAX_VALUE, CURRENT_FLOW.catchUp(), 6);
         Membership other = new StaticMembership("harbor", OTHER);
         other.getAssignments()
                 .set(Map.of(
@@ -153,14 +155,11 @@ class TakeoverStatusTest {
                 List.of(),
                 List.of(new SiteStatus.Worker("a:1", true, true), new SiteStatus.Worker("b:1", false, true)),
                 Stream.of(tracker, new ProgressTracker("harbor", other, this::getStoredTime))
-                        .map(each -> each.adjustSample(createSample(List.of(CURRENT_FLOW)), NOW_MS))
+                        .map(each -> each.adjustSample(createSample(List.of(flow)), NOW_MS))
                         .map(sample -> new WorkerReport(sample, sample, Map.of(), List.of(), Map.of()))
                         .toList());
 
-        KnownBug.expectFailure(
-                "partitions-counted-twice",
-                "but was: 3L",
-                () -> assertThat(status.flows().get(0).partitionCount()).isEqualTo(6));
+        assertThat(status.flows().get(0).partitionCount()).isEqualTo(6);
     }
 
     @Test

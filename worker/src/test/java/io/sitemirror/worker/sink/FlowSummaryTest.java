@@ -16,6 +16,7 @@ class FlowSummaryTest extends SinkScenario {
         fixture.advanceMillis(1);
 
         assertThat(former.task().getStatus().get(0).partitionCount()).isZero();
+        assertThat(former.task().getStatus().get(0).sitePartitionCount()).isEqualTo(2);
     }
 
     /** The retention is 60 s, and the second record is too large for the copy. */
