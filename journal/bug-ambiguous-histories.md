@@ -12,6 +12,5 @@ Each row has a twin that leaves the same records in `__consumer_offsets` and nee
 | A paused `assign()` consumer commits over a translated rewind | The rewind is lost | A new consumer starts on the rewind and catches up before its first commit | The twin is the usual replay of a short topic, and would replay after every stop |
 | A paused `assign()` consumer commits below a translation | All sites return to that commit | A replay from the offset at which the group left that site | The twin would skip its replay. [A fix](bug-false-rewinds.md) was built and undone. |
 | Unread commits are compacted while a site has no worker, and the group moves on | All sites return to the remaining commit | Those commits included a rewind | The twin would skip its replay. [A fix](bug-false-rewinds.md) was built and undone. |
-| The offsets of a topic are deleted in which an `assign()` group has not committed since its move | They are committed again | Those translations expire while the site has no worker | The twin would have no position. Taking every such removal for a deletion was built, and failed the simulation's expiry. |
 | A group's first commits are made at two sites before either is translated | A conflict, and repeats until it is resolved | Two independent applications | The twin would skip records |
 | A site fails before a new group's first checkpoint has left it | No position, so `latest` skips | A group that never existed | No other site has any record of the group |

@@ -16,3 +16,4 @@ A second limit, of 20,000 new seeds per group, refused a group that reads all pa
 `SeedEvidenceTest.groupWithThirtyThousandIdlePartitionsIsSeededAndDelaysNoOther` failed before.
 
 **What remains.** Memory is finite, so some limit must refuse positions; `position_limit_exceeded` reports it. `OpenPositionBugsTest.groupWithMoreIdlePartitionsThanAShardHoldsIsSeeded` is expected to fail.
+The limit on an outage's presumed seeds keeps them from delaying real positions. It is not reported, because that would let an unrelated topic block a move; `OpenSeedBugsTest` shows it.

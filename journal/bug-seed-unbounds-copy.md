@@ -14,3 +14,8 @@ the topic without subscribing to it, and then scans again without such seeds. Wi
 **Test.** `TopicReconciliationIT.keepsTheBoundDespiteUnmatchedSeedsAndTheInterceptorsGroup` and `FailoverEvidenceTest.seededTopicIsUnmatchedOnceTheMembersAtAnotherSiteHaveDiscoveredIt`. Both reproductions pass, the seed's with a wait of 400 s instead of 75 s, which covers the discovery.
 
 **Cost and limits.** While a group lags, one or two position queries per scan; a dark site delays the cycle by 4 s for each. A seed counts until members have had the time to discover its topic, and while their site is dark.
+
+## What remains
+
+A seed also counts for an `assign()` group, and if a site's consumers stopped before they could discover its topic. No record says which topics such a consumer reads at its next start,
+so ignoring the seed could delete its unread records. The seed could not even be removed, because workers committed it again. [Its deletion is now final](bug-deletion-undone.md#one-topics-offsets-after-a-move).

@@ -1,0 +1,67 @@
+package io.sitemirror.worker.position;
+
+import static io.sitemirror.testing.KnownBug.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Histories in which a missing or outranked seed lets a group skip records. Each test is expected to fail. */
+class OpenSeedBugsTest extends CommitScenario {
+    @Test
+    void unrelatedIdleTopicOfACompactedSubscriptionIsSeeded() {
+        List.of(north, east).forEach(site -> SeedingTest.addCopies(site, "audit"));
+        mesh.advanceSeconds(15);
+        north.killWorkers();
+        north.coordinator.setSubscribedTopics(GROUP, List.of("orders", "harbor.audit"));
+        north.commitPosition(GROUP, ORIGIN, 200);
+        north.leaveGroup(GROUP);
+
+        compactAndRestoreWorkers(north);
+
+        assertPositions(200, 200, 200);
+        expectSeedAtEast("unrelated-new-topic", "harbor.audit");
+    }
+
+    @Test
+    void everyTopicThatAppearsInAnOutageIsSeeded() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(north, 200);
+        north.stopSite();
+        mesh.advanceSeconds(10);
+
+        SeedingTest.addCopies(
+                east, IntStream.rangeClosed(1_000, 5_000).mapToObj(index -> "audit-" + index).toArray(String[]::new));
+        mesh.advanceSeconds(10);
+
+        assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.audit-4999", 0))).isNotNull();
+        expectSeedAtEast("seed-limit", "harbor.audit-5000");
+    }
+
+    @Test
+    void groupThatIsDeletedAndRestartedDuringACutGetsNoOffsetOfAnUnknownRun() {
+        runConsumer(harbor, ORIGIN, 150);
+        mesh.isolateSite(harbor);
+        runConsumer(east, ORIGIN, 200);
+        runConsumer(harbor, ORIGIN, 300);
+        deleteGroup(harbor);
+        runConsumer(harbor, "east", 7);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        expectFailure(
+                "deletion-undone",
+                "but was: 200L",
+                () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
+    }
+
+    private void expectSeedAtEast(String slug, String topic) {
+        expectFailure(
+                slug,
+                "not to be null",
+                () -> assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition(topic, 0))).isNotNull());
+    }
+}
