@@ -13,7 +13,7 @@ class OpenSeedBugsTest extends CommitScenario {
     @Test
     void unrelatedIdleTopicOfACompactedSubscriptionIsSeeded() {
         List.of(north, east).forEach(site -> SeedingTest.addCopies(site, "audit"));
-        mesh.advanceSeconds(15);
+        mesh.advanceSeconds(330);
         north.killWorkers();
         north.coordinator.setSubscribedTopics(GROUP, List.of("orders", "harbor.audit"));
         north.commitPosition(GROUP, ORIGIN, 200);
@@ -33,10 +33,14 @@ class OpenSeedBugsTest extends CommitScenario {
         mesh.advanceSeconds(10);
 
         SeedingTest.addCopies(
-                east, IntStream.rangeClosed(1_000, 5_000).mapToObj(index -> "audit-" + index).toArray(String[]::new));
+                east,
+                IntStream.rangeClosed(1_000, 5_000)
+                        .mapToObj(index -> "audit-" + index)
+                        .toArray(String[]::new));
         mesh.advanceSeconds(10);
 
-        assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.audit-4999", 0))).isNotNull();
+        assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.audit-4999", 0)))
+                .isNotNull();
         expectSeedAtEast("seed-limit", "harbor.audit-5000");
     }
 
@@ -62,6 +66,7 @@ class OpenSeedBugsTest extends CommitScenario {
         expectFailure(
                 slug,
                 "not to be null",
-                () -> assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition(topic, 0))).isNotNull());
+                () -> assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition(topic, 0)))
+                        .isNotNull());
     }
 }
