@@ -32,6 +32,17 @@ tests:
           - {labels: '{alertname="SiteMirrorCheckpointsStale"}', value: 1}
           - {labels: '{alertname="SiteMirrorRetentionWillOvertakeBacklog"}', value: 1}
 
+  - name: the retention alert follows a partition to its new owner
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_lag_seconds{site="harbor",origin="north"}', values: 0+60x30}
+      - {series: 'sitemirror_retention_margin_seconds{site="harbor",origin="north"}', values: Inf Inf Inf Inf 3600-60x26}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SiteMirrorRetentionWillOvertakeBacklog",alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{}', value: 1}
+
   - name: a shrinking backlog saturates the link without a retention alert
     interval: 1m
     input_series:

@@ -28,7 +28,10 @@ groups:
 
       - alert: SiteMirrorRetentionWillOvertakeBacklog
         expr: |
-          min by (site, origin) (predict_linear(sitemirror_retention_margin_seconds[10m], 12 * 3600)) < 0
+          min by (site, origin) (
+            predict_linear((sitemirror_retention_margin_seconds < +Inf)[10m:], 12 * 3600)
+              and sitemirror_retention_margin_seconds < +Inf
+          ) < 0
             and max by (site, origin) (sitemirror_lag_seconds) > 60
         for: 5m
         labels: {severity: critical}
