@@ -1,12 +1,13 @@
 package io.sitemirror.worker.config;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -21,7 +22,7 @@ public final class ConfigFileWatcher {
     private static final long POLL_INTERVAL_MS = 100;
     private static final String END_MARKER = "\n...";
 
-    private record FileVersion(long modificationTimeMs, String content) {}
+    private record FileVersion(long modificationTimeMs, String content, List<Long> referencedFileTimesMs) {}
 
     private final Path file;
     private final LongSupplier nanoClock;
@@ -90,13 +91,16 @@ public final class ConfigFileWatcher {
 
     /** Reading would consume a pipe. {@link ConfigReader} reports an unreadable file. */
     private FileVersion readVersion() {
-        FileVersion unreadable = new FileVersion(0, "");
+        FileVersion unreadable = new FileVersion(0, "", List.of());
         if (!Files.isRegularFile(file)) {
             return unreadable;
         }
         try (InputStream input = Files.newInputStream(file)) {
-            String content = new String(input.readNBytes(ConfigReader.MAX_CHARACTERS), ISO_8859_1);
-            return new FileVersion(Files.getLastModifiedTime(file).toMillis(), content);
+            String content = new String(input.readNBytes(ConfigReader.MAX_CHARACTERS), UTF_8);
+            return new FileVersion(
+                    Files.getLastModifiedTime(file).toMillis(),
+                    content,
+                    new Placeholders(file.resolveSibling(""), null).getModificationTimesMs(content));
         } catch (IOException e) {
             return unreadable;
         }

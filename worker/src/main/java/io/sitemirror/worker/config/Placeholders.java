@@ -2,7 +2,10 @@ package io.sitemirror.worker.config;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,25 @@ record Placeholders(Path directory, @Nullable String site) {
             }
             return Matcher.quoteReplacement(site == null ? match.group() : site);
         });
+    }
+
+    /** Returns the modification time of each file that {@code text} refers to, or 0 for an absent one. */
+    List<Long> getModificationTimesMs(String text) {
+        return PLACEHOLDER
+                .matcher(text)
+                .results()
+                .map(match -> match.group(2))
+                .filter(Objects::nonNull)
+                .map(this::getModificationTimeMs)
+                .toList();
+    }
+
+    private long getModificationTimeMs(String path) {
+        try {
+            return Files.getLastModifiedTime(directory.resolve(path)).toMillis();
+        } catch (IOException | InvalidPathException e) {
+            return 0;
+        }
     }
 
     private static String readVariable(String name) {

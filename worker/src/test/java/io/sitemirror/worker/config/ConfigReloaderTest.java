@@ -55,6 +55,20 @@ class ConfigReloaderTest {
     }
 
     @Test
+    void reportsAChangeOfAReferencedFile() throws IOException {
+        Path referencedFile = Files.writeString(file.resolveSibling("servers"), "a:1");
+        Files.setLastModifiedTime(referencedFile, FileTime.fromMillis(1_000));
+        rewriteFile(YAML.replace("a:1", "${file:servers}"));
+        assertThat(problems.getProblems()).isEmpty();
+
+        Files.writeString(referencedFile, "c:1");
+        reloader.pollFile();
+        reloader.pollFile();
+
+        assertThat(problems.getProblems()).extracting(Problem::kind).containsExactly("config_needs_restart");
+    }
+
+    @Test
     void exportsMoreOnlyAfterTheFileHasSettled() throws IOException {
         String truncated = YAML + "topics:\n  exclude:\n    - audit\n";
         rewriteFile(truncated + "    - salaries\n");
