@@ -33,7 +33,7 @@ public record FlowStatus(
         int sitePartitionCount) {
     private static final long MAX_BACKLOG_AGE_MS = 5_000;
 
-    /** Creates a status without a {@code recordMarginMs} and a {@code sitePartitionCount}. */
+    /** Creates a status without a {@code recordMarginMs} and without the total of all shards. */
     public FlowStatus(
             String origin,
             int partitionCount,
