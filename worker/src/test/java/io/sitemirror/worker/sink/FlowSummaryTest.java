@@ -2,6 +2,11 @@ package io.sitemirror.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class FlowSummaryTest extends SinkScenario {
@@ -17,6 +22,36 @@ class FlowSummaryTest extends SinkScenario {
 
         assertThat(former.task().getStatus().get(0).partitionCount()).isZero();
         assertThat(former.task().getStatus().get(0).sitePartitionCount()).isEqualTo(2);
+    }
+
+    /** The origin retains 60 s or 5,000 bytes, which are 10 s of its traffic. */
+    @Test
+    void marginIncludesTheOriginsSizeLimit() {
+        RemoteTopic copy =
+                fixture.catalog.get().remoteTopics().values().iterator().next();
+        OriginTopic limited = new OriginTopic(
+                copy.origin().site(),
+                copy.origin().name(),
+                copy.origin().topicId(),
+                2,
+                Map.of("retention.ms", "60000", "retention.bytes", "5000"));
+        fixture.catalog.set(new TopicCatalog(
+                true,
+                Map.of(),
+                Map.of(copy.name(), new RemoteTopic(limited, copy.name(), copy.topicId(), 2, 1_000, true)),
+                Map.of()));
+        SinkFixture.Worker worker = fixture.startOwner();
+        for (int recordCount = 0; recordCount < 30; recordCount++) {
+            origin.appendRecord(0, fixture.simulation.getCurrentTimeMillis(), 500);
+            fixture.advanceMillis(1_000);
+        }
+
+        long marginMs = worker.task().getStatus().get(0).retentionMarginMs();
+
+        KnownBug.expectFailure(
+                "retention-alert-ignores-size-limit",
+                "to be less than or equal to",
+                () -> assertThat(marginMs).isLessThanOrEqualTo(10_000));
     }
 
     /** The retention is 60 s, and the second record is too large for the copy. */
