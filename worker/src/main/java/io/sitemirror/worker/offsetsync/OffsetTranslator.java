@@ -5,6 +5,7 @@ import io.sitemirror.worker.proto.EndedEpoch;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,11 @@ public interface OffsetTranslator {
             int staleEpoch,
             Supplier<List<ConvertedCommit>> previous) {
         return convertCommit(partition, offset, leaderEpoch, timestampMs);
+    }
+
+    /** Converts an offset of the deleted copy {@code topicId}, which {@code partition} has replaced. Empty if that is impossible. */
+    default @Nullable List<ConvertedCommit> convertDeletedOffset(TopicPartition partition, Uuid topicId, long offset) {
+        return List.of();
     }
 
     /** Returns all gaps of a copy, or null while its offset map is being loaded. The change listener need not be called. */

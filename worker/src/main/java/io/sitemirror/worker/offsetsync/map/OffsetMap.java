@@ -4,11 +4,13 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.MappedRecords;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,6 +187,25 @@ public record OffsetMap(
             gaps.add(losses.get(lossIndex++).gap());
         }
         return List.copyOf(gaps);
+    }
+
+    /** Returns the position after the last record below {@code copyOffset} that a range has. Requires a segment. */
+    public ConvertedCommit convertByRanges(long copyOffset) {
+        OriginPosition position = hasEvictedSegments()
+                ? new OriginPosition(Uuid.ZERO_UUID, OriginPosition.UNKNOWN_EPOCH, 0)
+                : segments.get(0).start();
+        long readEndOffset = 0;
+        for (OffsetRange range : progress.ranges()) {
+            int segmentIndex = findSegmentIndex(range.copyOffset());
+            if (range.copyOffset() < copyOffset && segmentIndex >= 0) {
+                readEndOffset = Math.min(copyOffset, range.getCopyEndOffset());
+                position = new OriginPosition(
+                        segments.get(segmentIndex).start().topicId(),
+                        range.originLeaderEpoch(),
+                        range.toOriginOffset(readEndOffset));
+            }
+        }
+        return new ConvertedCommit(position, readEndOffset == copyOffset, getGapsBefore(readEndOffset));
     }
 
     /** Returns the copy offset after the last record, or 0. */

@@ -275,6 +275,17 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         return storeLoaded ? storedMap.getGapsBefore(Long.MAX_VALUE) : null;
     }
 
+    /** The syncs of a deleted copy outlive it. Without headers, only their retained ranges give an exact result. */
+    @Nullable
+    List<ConvertedCommit> convertDeletedOffset(Uuid topicId, long offset) {
+        if (!storeLoaded) {
+            requestNotification();
+            return null;
+        }
+        OffsetMap map = store.getIndex().getMap(new CopyId(topicId, copy.partition()));
+        return map.segments().isEmpty() ? List.of() : List.of(map.convertByRanges(offset));
+    }
+
     /** Uses the archive for an offset that follows records which compaction may have removed. */
     private @Nullable ConvertedCommit convertMappedOffset(CopySearch currentSearch, long offset) {
         ConvertedCommit result = currentSearch.convertOffset(offset);

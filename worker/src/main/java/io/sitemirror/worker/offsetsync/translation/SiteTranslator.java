@@ -127,6 +127,13 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
+    public @Nullable List<ConvertedCommit> convertDeletedOffset(TopicPartition partition, Uuid topicId, long offset) {
+        return getTranslator(partition) instanceof CopyTranslator translator
+                ? translator.convertDeletedOffset(topicId, offset)
+                : List.of();
+    }
+
+    @Override
     public @Nullable List<OriginGap> findGaps(TopicPartition partition) {
         return getTranslator(partition) instanceof CopyTranslator translator ? translator.findGaps() : List.of();
     }

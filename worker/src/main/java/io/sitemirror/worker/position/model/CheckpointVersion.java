@@ -179,6 +179,15 @@ public record CheckpointVersion(
                 site, kind, lineage, newRuns, passive, conflictSites, details, legacyOverrideCount);
     }
 
+    /** Returns this version as a seed. One that replaces a deleted offset, and is not committed at its site, is a new start. */
+    public CheckpointVersion toSeed(boolean inferred) {
+        Lineage seedLineage = inferred || !isRewind()
+                ? lineage
+                : new Lineage(Lineage.createStartId(site, TimeUnit.SECONDS.toMillis(getRun())), lineage.rewinds());
+        return new CheckpointVersion(
+                site, Kind.SEED, seedLineage, runs, inferred, conflictSites, details, legacyOverrideCount);
+    }
+
     public CheckpointVersion toRetired() {
         return withKind(Kind.RETIRED, passive);
     }
@@ -197,6 +206,7 @@ public record CheckpointVersion(
             // Two sites can return one run with different start IDs. The earliest known one wins in either order.
             startId = startId == 0 ? lineage.startId() : Math.min(startId, lineage.startId());
         }
+        boolean ambiguous = kind == Kind.COMMIT && former.details.ambiguousRewind() && former.lineage.includes(lineage);
         if (hasRewinds && startId == lineage.startId()) {
             return this;
         }
@@ -207,7 +217,7 @@ public record CheckpointVersion(
                 runs.join(former.runs),
                 passive,
                 hasRewinds || declaresConflict() ? conflictSites : former.conflictSites,
-                details,
+                ambiguous ? details.withAmbiguousRewind() : details,
                 null);
     }
 

@@ -9,6 +9,10 @@ package io.sitemirror.worker.position.model;
 public record Lineage(long startId, VersionVector rewinds) {
     public static final Lineage ROOT = new Lineage(0, VersionVector.EMPTY);
 
+    public static long createStartId(String site, long timeMs) {
+        return (timeMs << Short.SIZE) | (char) site.hashCode();
+    }
+
     public Lineage join(Lineage other) {
         return startId >= other.startId && rewinds.includes(other.rewinds)
                 ? this

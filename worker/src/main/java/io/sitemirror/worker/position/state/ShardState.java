@@ -51,6 +51,7 @@ public final class ShardState {
     public final PresumedSeeds presumedSeeds = new PresumedSeeds(this);
     public final KnownTopics knownTopics = new KnownTopics(this);
     final ActiveSiteTracker activeSites = new ActiveSiteTracker(this);
+    private final RemovedCommits removedCommits = new RemovedCommits(this);
     private final List<PositionState> versionsToStore = new ArrayList<>();
     private final List<PositionState> requiredStores = new ArrayList<>();
 
@@ -235,6 +236,7 @@ public final class ShardState {
         seededPositions.remove(position);
         inferredSeedPositions.remove(position);
         recovery.removePosition(position);
+        removedCommits.removePosition(position);
         presumedSeeds.removeSeed(position);
         positionCount--;
         positionsByPartition.computeIfPresent(position.partition, (partition, positions) -> {
@@ -473,6 +475,7 @@ public final class ShardState {
         if (!position.isRemovalPending()) {
             position.setLineage(null);
         }
+        removedCommits.addCommit(position);
         position.discardUnconvertedCommits();
         position.clearDisplacement();
         position.clearConflictEvidence();
@@ -493,7 +496,9 @@ public final class ShardState {
             return true;
         }
         Uuid topicId = scope.findLocalTopicId(position.partition);
-        if (topicId == null || !position.confirmTopic(offsets)) {
+        if (topicId == null
+                || !position.confirmTopic(offsets)
+                || !removedCommits.tryConvertCommit(position, topicId, offsets)) {
             return false;
         }
         if (position.isRemovalPending()
@@ -774,7 +779,7 @@ public final class ShardState {
                 : CheckpointVersion.createAfter(known, scope.site(), Set.of(), nowMs);
         addSeed(position, inferred);
         position.setSeedDue(false);
-        return internVersion(version.withKind(CheckpointVersion.Kind.SEED, inferred));
+        return internVersion(version.toSeed(inferred));
     }
 
     /** Queues a seed whose conversion looks up the log end. */
