@@ -14,3 +14,17 @@ Each row has a twin that leaves the same records in `__consumer_offsets` and nee
 | Unread commits are compacted while a site has no worker, and the group moves on | All sites return to the remaining commit | Those commits included a rewind | The twin would skip its replay. [A fix](bug-false-rewinds.md) was built and undone. |
 | A group's first commits are made at two sites before either is translated | A conflict, and repeats until it is resolved | Two independent applications | The twin would skip records |
 | A site fails before a new group's first checkpoint has left it | No position, so `latest` skips | A group that never existed | No other site has any record of the group |
+
+## Reports
+
+The false and lost rewinds above were silent: `status` had no problem, and `/ready` no remark. On a single cluster too, such a commit replaces the offset, and no result is right for both twins. They are now reported.
+
+| Problem | Condition | Ends |
+|---|---|---|
+| `position_rewind_ambiguous`, at every site and in the body of `/ready` | A rewind is not below its site's last commit, and replaces a compacted offset or a translation that its consumer may not have fetched | When no site's commit is further, or with a reset |
+| `position_replay_unconfirmed`, at the committing site | The first commit over a translated rewind reaches the site's last one, and its consumer may not have fetched the rewind | After one to two hours, or with a takeover |
+
+The harmless twins are reported too. A rewind that a consumer without any local commit overwrites is still silent. The tests are `AmbiguousRewindTest` and the simulation's oracle `FALSE_REWIND_REPORTED`.
+
+Removing the simulation's exemption for backward commits showed one more such history: a member starts without an offset, a translation fills it in, and the member's first commit is below that.
+Taking it for an advance would skip the records between the two sites' starts, so it stays a rewind and is reported.

@@ -169,7 +169,7 @@ class StateLossTest extends CommitScenario {
 
         deleteState(east, false);
         mesh.advanceSeconds(5);
-        assertThat(harbor.getProblemKinds()).isEmpty();
+        assertThat(harbor.getProblemKinds()).containsExactly("position_rewind_ambiguous");
 
         commitAndWait(north, 110);
         mesh.restoreAll();

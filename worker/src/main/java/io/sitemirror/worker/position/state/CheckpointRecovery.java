@@ -227,11 +227,21 @@ public final class CheckpointRecovery {
                 && restored.position().leaderEpoch() == returned.position().leaderEpoch();
     }
 
+    /** The other sites accept such a checkpoint even if it is lower, but may have returned its predecessor first. */
+    private boolean isLastInDeletedTopic(PositionState position, Checkpoint own, Checkpoint returned) {
+        return own.version().kind() == CheckpointVersion.Kind.RETIRED
+                && own.version().getRun() > returned.version().getRun()
+                && !state.getScope().isCopyName(position.partition.topic())
+                && !own.position().topicId().equals(state.getScope().findLocalTopicId(position.partition));
+    }
+
     private void recoverOwnCheckpoint(PositionState position, Checkpoint returned) {
         Checkpoint own = position.findCheckpoint(returned.getSite());
         Checkpoint recovered = own == null ? returned : own.recoverFrom(returned);
         boolean outdated = own != null && !recovered.position().equals(own.position());
-        if (recovered.equals(own) || (outdated && position.getUnconvertedCommit() != null)) {
+        if (recovered.equals(own)
+                || (own != null && isLastInDeletedTopic(position, own, returned))
+                || (outdated && position.getUnconvertedCommit() != null)) {
             return;
         }
         boolean behind = own != null

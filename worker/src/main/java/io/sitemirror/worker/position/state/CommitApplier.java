@@ -70,6 +70,15 @@ public final class CommitApplier {
                                 && wasCommittedByMember(position)));
         boolean reset = explicitReset
                 || (resemblesReset && !history.isRunningAt(timestampMs) && mayBeBehindOtherSite(position));
+        boolean mayBeAdvance = !explicitReset && RewindAmbiguity.mayBeAdvance(position, commit);
+        if (!explicitReset && RewindAmbiguity.mayOverwriteRewind(position, own, commit)) {
+            position.group.setOverriddenRewind(new GroupState.OverriddenRewind(
+                    position.partition,
+                    position.mergeVersions().winners().get(0).site(),
+                    timeMs,
+                    true));
+            state.groupsToSeed.add(position.group);
+        }
         boolean disregarded = recordHistory(position, commit, timestampMs, timeMs) && !explicitReset;
         if (explicitReset) {
             history.clearDisregardedTranslations();
@@ -96,7 +105,10 @@ public final class CommitApplier {
                 && state.getScope().isAfterAdoptedPrefix(position.partition, commit.offset());
         CheckpointVersion version = assignVersion(position, own, rewind, disregarded, foreign, timestampMs);
         version = state.recovery.continueTranslation(position, version);
-        CommitDetails details = version.details();
+        boolean ambiguous = (own != null && own.lineage().equals(version.lineage()))
+                ? own.details().ambiguousRewind()
+                : rewind && mayBeAdvance && position.getLineage() != null;
+        CommitDetails details = ambiguous ? version.details().withAmbiguousRewind() : version.details();
         // Compaction can remove the subscription that preceded a replayed commit.
         List<String> patterns = position.group.getTopicsToSeed().contains(position.partition.topic())
                 ? position.group.getPatterns()
@@ -293,8 +305,13 @@ public final class CommitApplier {
             // The seed has superseded the deleted group, and other sites' runs may have started on it.
             return CheckpointVersion.startRun(known, site, seed.lineage(), timestampMs);
         }
+        CheckpointVersion own = position.findVersion(site);
+        // The group can start at another site on the translation of this site's checkpoint.
+        if (own != null && followsRecreation(position)) {
+            return CheckpointVersion.startRun(known, site, own.lineage(), timestampMs);
+        }
         // Another replicator's translation continues any lineage.
-        long startId = foreign ? 0 : (timestampMs << Short.SIZE) | (char) site.hashCode();
+        long startId = foreign ? 0 : Lineage.createStartId(site, timestampMs);
         return merge.getKind() == CheckpointVersion.Kind.COMMIT
                         || known.stream()
                                 .allMatch(version -> version.kind() == CheckpointVersion.Kind.SEED
@@ -306,6 +323,17 @@ public final class CommitApplier {
                         new Lineage(
                                 startId, CheckpointVersion.joinLineages(known).rewinds()),
                         timestampMs);
+    }
+
+    /** Returns whether this site's checkpoint has all known rewinds, and is in a former incarnation of its own topic. */
+    private boolean followsRecreation(PositionState position) {
+        MirrorScope scope = state.getScope();
+        Checkpoint own = position.findCheckpoint(scope.site());
+        return own != null
+                && own.version().lineage().includes(CheckpointVersion.joinLineages(position.getVersions()))
+                && scope.includesPartition(position.partition)
+                && scope.isOrigin(position.partition)
+                && !own.position().topicId().equals(scope.findLocalTopicId(position.partition));
     }
 
     /** Returns the version of an advance that proves a conflict or overrides a rewind, otherwise null. */
@@ -327,7 +355,7 @@ public final class CommitApplier {
             return null;
         }
         position.group.setOverriddenRewind(new GroupState.OverriddenRewind(
-                position.partition, merge.winners().get(0).site(), nowMs));
+                position.partition, merge.winners().get(0).site(), nowMs, false));
         overrideIdlePositions(position, nowMs - maxOverlapMs / 2);
         position.group
                 .positions

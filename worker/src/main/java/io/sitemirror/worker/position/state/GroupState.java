@@ -24,8 +24,8 @@ public final class GroupState {
 
     private static final int MAX_PATTERN_COUNT = 4;
 
-    /** A rewind at {@code site} that a local advance superseded at {@code timeMs}. */
-    record OverriddenRewind(TopicPartition partition, String site, long timeMs) {}
+    /** A rewind at {@code site} that a local commit passed at {@code timeMs}, after its replay or not if {@code possiblyReplayed}. */
+    record OverriddenRewind(TopicPartition partition, String site, long timeMs, boolean possiblyReplayed) {}
 
     public final String name;
     public final Map<TopicPartition, PositionState> positions = PartitionMaps.createMap();

@@ -6,10 +6,12 @@ import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.Readiness;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -21,6 +23,8 @@ public final class ShardSummary {
     private static final String RAISED = "position_below_log_start";
     private static final String REJECTED = Readiness.REJECTED_GROUP_PROBLEM;
     private static final String OVERRIDDEN = "position_rewind_overridden";
+    private static final String REPLAY_UNCONFIRMED = "position_replay_unconfirmed";
+    private static final String AMBIGUOUS_REWIND = Readiness.AMBIGUOUS_REWIND_PROBLEM;
     private static final String LIMIT = "position_limit_exceeded";
     private static final String SHARE_GROUP = "share_group_not_mirrored";
 
@@ -50,6 +54,7 @@ public final class ShardSummary {
 
     private final Map<String, SourceFigures> sources = new HashMap<>();
     private final Map<String, Map<GroupState, Integer>> problemGroups = new HashMap<>();
+    private final Set<PositionState> ambiguousPositions = new HashSet<>();
     private final ProblemRegistry problems;
     private final ToLongFunction<String> translatedNanos;
 
@@ -65,6 +70,8 @@ public final class ShardSummary {
 
     public void setState(PositionState position, TranslationState state, String source, MergeResult merge) {
         changeState(position, state, source);
+        checkRewind(
+                position, state == TranslationState.NONE ? null : RewindAmbiguity.findLoweringSite(position, merge));
         List<String> sites = state != TranslationState.NONE && merge.isConflict()
                 ? merge.winners().stream().map(CheckpointVersion::site).sorted().toList()
                 : List.of();
@@ -130,17 +137,39 @@ public final class ShardSummary {
         setProblem(
                 OVERRIDDEN,
                 group,
-                rewind == null
+                rewind == null || rewind.possiblyReplayed()
                         ? null
                         : "The group kept advancing in " + rewind.partition()
                                 + " for longer than groups.max-overlap after its position was set at " + rewind.site()
                                 + ", so all sites follow this one.",
                 "If a rewind was intended, stop the group and repeat it.");
         setProblem(
+                REPLAY_UNCONFIRMED,
+                group,
+                rewind == null || !rewind.possiblyReplayed()
+                        ? null
+                        : "The group's first commit in " + rewind.partition() + " after its rewind at " + rewind.site()
+                                + " has reached its former offset. Either it has replayed all records, or a paused consumer has overwritten the rewind.",
+                "If it has not replayed them, stop the group and repeat the rewind.");
+        setProblem(
                 LIMIT,
                 group,
                 group.getExceededLimit(),
                 "Delete unused groups, narrow the subscription, or list the group in groups.exclude.");
+    }
+
+    private void checkRewind(PositionState position, @Nullable String site) {
+        boolean wasAmbiguous = site == null
+                ? !ambiguousPositions.isEmpty() && ambiguousPositions.remove(position)
+                : !ambiguousPositions.add(position);
+        if (countProblem(AMBIGUOUS_REWIND, position.group, wasAmbiguous, site != null)) {
+            problems.report(
+                    AMBIGUOUS_REWIND,
+                    position.group.name,
+                    "A commit at " + site + " has lowered the group's position in " + position.partition
+                            + " at all sites. It counts as a rewind, but may be that of a consumer which never read the later position.",
+                    "If no replay is intended, stop the group and reset it forward. Otherwise this ends with the replay.");
+        }
     }
 
     /** Reports {@code cause}, or clears the problem if it is null. */

@@ -1,0 +1,108 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A commit that may or may not be a rewind, or its replay, is reported. One that certainly is, is not. */
+class AmbiguousRewindTest extends CommitScenario {
+    private static final String AMBIGUOUS = "position_rewind_ambiguous";
+
+    @Test
+    void lateCommitIsReportedAtEverySiteUntilTheGroupHasCaughtUp() {
+        moveToEast();
+
+        commitAndWait(north, 110);
+        assertProblems(AMBIGUOUS);
+        mesh.sites.forEach(this::restartWorkers);
+        commitAndWait(harbor, 500);
+        assertProblems(AMBIGUOUS);
+        commitAndWait(north, 899);
+        assertProblems(AMBIGUOUS);
+
+        commitAndWait(north, 900);
+        assertProblems();
+    }
+
+    @Test
+    void resetEndsTheReport() {
+        moveToEast();
+        commitAndWait(harbor, 110);
+        assertProblems(AMBIGUOUS);
+
+        commitWithoutLeaderEpoch(harbor, 500);
+
+        assertProblems();
+    }
+
+    @Test
+    void compactedCommitOfAFormerSiteIsReported() {
+        north.killWorkers();
+        north.commitPosition(GROUP, ORIGIN, 140);
+        north.commitPosition(GROUP, ORIGIN, 150);
+        commitAndWait(east, 900);
+
+        compactAndRestoreWorkers(north);
+
+        assertProblems(AMBIGUOUS);
+    }
+
+    @Test
+    void firstCommitOfAMemberThatStartedWithoutAnOffsetIsReported() {
+        east.joinGroup("other", List.of(ORIGIN));
+        north.commitPosition("other", ORIGIN, 900);
+        mesh.advanceSeconds(3);
+
+        east.commitPosition("other", ORIGIN, 10);
+        mesh.advanceSeconds(3);
+
+        assertProblems(AMBIGUOUS);
+    }
+
+    @Test
+    void seeksAndResetsAreNotReported() {
+        moveToEast();
+
+        runConsumer(harbor, ORIGIN, 500);
+        assertProblems();
+        commitWithoutLeaderEpoch(north, 300);
+        assertProblems();
+        commitAndWait(east, 20);
+        assertProblems();
+    }
+
+    @Test
+    void commitThatMayHaveOverwrittenARewindIsReported() {
+        rewindAtEast();
+
+        commitAndWait(north, 110);
+
+        assertThat(north.getProblemKinds()).containsExactly("position_replay_unconfirmed");
+    }
+
+    @Test
+    void commitWithinAReplayConfirmsIt() {
+        rewindAtEast();
+
+        commitAndWait(north, 90);
+        commitAndWait(north, 110);
+
+        assertProblems();
+    }
+
+    private void moveToEast() {
+        commitAndWait(east, 900);
+        mesh.advanceSeconds(10);
+    }
+
+    private void rewindAtEast() {
+        commitWithoutLeaderEpoch(east, 20);
+        mesh.advanceSeconds(10);
+    }
+
+    private void assertProblems(String... kinds) {
+        mesh.sites.forEach(
+                site -> assertThat(site.getProblemKinds()).as(site.name).containsExactly(kinds));
+    }
+}
