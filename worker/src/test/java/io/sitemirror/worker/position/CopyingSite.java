@@ -80,6 +80,14 @@ final class CopyingSite extends AbstractSite {
                 .toList();
     }
 
+    /** Returns whether the live workers own all shards. Otherwise {@code status} also uses the ages that others stored. */
+    boolean isAssignmentApplied() {
+        return workers.stream()
+                .filter(Worker::isAlive)
+                .allMatch(worker -> createAssignment()
+                        .equals(worker.membership.getAssignments().get().get(name)));
+    }
+
     boolean hasLiveWorker() {
         return workers.get(0).isAlive() || workers.get(1).isAlive();
     }

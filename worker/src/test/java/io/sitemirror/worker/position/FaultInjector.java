@@ -4,7 +4,6 @@ import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.testing.SimulatedBrokers;
 import io.sitemirror.worker.testing.SimulatedProcess;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,9 +15,6 @@ import org.apache.kafka.common.TopicPartition;
 /** Injects the faults of workers, links and brokers, and records until when each suspends P5. */
 final class FaultInjector {
     static final Duration FAILOVER_TIME = Duration.ofSeconds(9);
-
-    /** One worker's failure does not extend P5. Reassignments that follow each other within this time add up. */
-    static final long REASSIGNMENT_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final Map<CopyingSite, Long> lastImpairedNanos = new HashMap<>();
     private final Map<CopyingSite, Long> lastWorkerChangeNanos = new HashMap<>();
@@ -135,9 +131,7 @@ final class FaultInjector {
         long nowNanos = mesh.simulation.getNanoTime();
         for (CopyingSite site : mesh.sites) {
             if (!Objects.equals(assignments.get(site), site.createAssignment())) {
-                if (nowNanos - Collections.max(lastWorkerChangeNanos.values()) < REASSIGNMENT_NANOS) {
-                    lastImpairedNanos.put(site, nowNanos);
-                }
+
                 lastWorkerChangeNanos.put(site, nowNanos);
             }
         }

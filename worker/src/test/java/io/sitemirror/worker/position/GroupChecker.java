@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
@@ -16,8 +15,10 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 final class GroupChecker {
     static final String CONFLICT_PROBLEM = "position_conflict";
     static final String OVERRIDE_PROBLEM = "position_rewind_overridden";
+    static final Set<String> AMBIGUITY_PROBLEMS = Set.of("position_rewind_ambiguous", "position_replay_unconfirmed");
     static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
+    private static final long MAX_DEPARTURE_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
     private static final long MAX_UNAFFECTED_AGE_NANOS =
             Duration.ofMillis(2_500).toNanos();
 
@@ -42,6 +43,7 @@ final class GroupChecker {
     private final OracleResults results;
     private boolean conflictPermitted;
     private boolean overridePermitted;
+    private boolean translatedUnderMembers;
 
     GroupChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector faults, OracleResults results) {
         this.group = group;
@@ -56,6 +58,14 @@ final class GroupChecker {
 
     long getLastActiveNanos(CopyingSite site) {
         return lastActiveNanos.getOrDefault(site, 0L);
+    }
+
+    /** Returns whether translations are due at {@code site}. Only a timeout shows that an {@code assign()} consumer has stopped. */
+    boolean isStopped(CopyingSite site) {
+        return mesh.simulation.getNanoTime() - getLastActiveNanos(site)
+                >= (group.client.protocol() == SimulatedGroup.Protocol.ASSIGN
+                        ? MAX_AGE_NANOS
+                        : MAX_DEPARTURE_DELAY_NANOS);
     }
 
     /** Returns how many records of {@code log} have been there long enough for a clamped position to follow them. */
@@ -83,19 +93,21 @@ final class GroupChecker {
         NumberedLog log = site.findLog(partition);
         long replaced = group.fetchOffset(site, partition);
         int position = log.toIndex(commit.offset());
+        boolean usesAssign = group.client.protocol() == SimulatedGroup.Protocol.ASSIGN;
         boolean resemblesReset = commit.leaderEpoch().isEmpty()
                 && !site.coordinator.members.hasMembers(group.name)
                 && commit.offset() != replaced;
         if (isRewind) {
             history.addRewind(site.name, position);
-        } else if (knownCommit < 0 || commit.offset() < replaced || resemblesReset) {
+        } else if ((usesAssign || knownCommit < 0) && (commit.offset() < replaced || resemblesReset)) {
             history.addPossibleRewind(site.name);
         }
-        if (replaced != knownCommit) {
+        if (usesAssign && replaced != knownCommit) {
             // The consumer has not read the translation that it replaces, so this resembles a seek.
             history.completeRecords(log.toIndex(replaced), position);
         }
-        conflictPermitted |= replaced != knownCommit || (knownCommit < 0 && history.hasCommitOutside(site.name));
+        conflictPermitted |=
+                (usesAssign && replaced != knownCommit) || (knownCommit < 0 && history.hasCommitOutside(site.name));
         history.addCommit(site.name, position, mesh.simulation.getNanoTime());
         lastActiveNanos.put(site, mesh.simulation.getNanoTime());
         mesh.traceEvent(
@@ -181,6 +193,7 @@ final class GroupChecker {
                 log.toIndex(offset),
                 group.fetchOffset(site, partition));
         getHistory(partition).addStart(log.toIndex(offset));
+        getHistory(partition).inheritPassedRecords(site.name, log.getStartIndex());
         if (group.fetchOffset(site, partition) >= 0
                 && log.toIndex(group.fetchOffset(site, partition)) <= log.getStartIndex()) {
             getHistory(partition).addStartAtLogStart(site.name, log.getStartIndex());
@@ -213,6 +226,7 @@ final class GroupChecker {
                     Oracle.NO_SKIP,
                     position <= maxPosition,
                     () -> describePosition(site, partition, position) + ", expected at most " + maxPosition);
+            translatedUnderMembers |= site.coordinator.members.hasMembers(group.name);
             SimulatedConsumer consumer = group.findConsumer(site);
             if (consumer != null && consumer.isSubscribedBefore(log.partition.topic(), logOffset)) {
                 results.checkCondition(
@@ -236,6 +250,29 @@ final class GroupChecker {
                 }
             }
         }
+    }
+
+    /** Checks a group that has stopped everywhere, after all faults have ended. */
+    void checkFalseRewinds(CopyingSite site) {
+        site.getLogs().forEach((partition, log) -> {
+            PartitionHistory history = getHistory(partition);
+            int position = log.toIndex(group.fetchOffset(site, partition));
+            if (history.hasOnlyAdvances() && isStopped(site)) {
+                results.checkCondition(
+                        Oracle.FALSE_REWIND_REPORTED,
+                        position >= history.getMaxCommit()
+                                || site.getProblemKinds(group.name).contains("position_rewind_ambiguous"),
+                        () -> describePosition(site, partition, position) + ", expected " + history.getMaxCommit()
+                                + " or a report");
+            }
+        });
+    }
+
+    /** Returns whether a worker cannot have known the meaning of every commit. */
+    boolean mayBeAmbiguous() {
+        return group.client.protocol() == SimulatedGroup.Protocol.ASSIGN
+                || !compactedSites.isEmpty()
+                || translatedUnderMembers;
     }
 
     String describePosition(CopyingSite site, OriginPartition partition, int position) {
@@ -280,7 +317,7 @@ final class GroupChecker {
         if (knownNanos <= dueNanos && (!lastActiveNanos.containsKey(target) || log.creationNanos > knownNanos)) {
             logsWithDueOffset.add(log);
         }
-        if (getLastActiveNanos(target) > dueNanos) {
+        if (!isStopped(target)) {
             return;
         }
         dueRecordsNanos.put(log, dueNanos);
@@ -324,13 +361,12 @@ final class GroupChecker {
         }
     }
 
-    /** Returns whether a failover at {@code site} may delay storing a new version or an unclamped value. */
+    /** Returns whether a failover at {@code site} may delay storing a new version. */
     private boolean mayWaitForState(CopyingSite site, OriginPartition partition) {
         SimulatedBrokers brokers = site.cluster.getBrokers();
-        return (brokers.isWriteStalled(site.coordinator.getPartition(ShardId.STATE_TOPIC, group.name))
-                        && mesh.simulation.getNanoTime() - getHistory(partition).getLastVersionChangeNanos()
-                                < 2 * MAX_AGE_NANOS)
-                || brokers.isWriteStalled(site.coordinator.getPartition(ClampedPosition.TOPIC, group.name));
+        return brokers.isWriteStalled(site.coordinator.getPartition(ShardId.STATE_TOPIC, group.name))
+                && mesh.simulation.getNanoTime() - getHistory(partition).getLastVersionChangeNanos()
+                        < 2 * MAX_AGE_NANOS;
     }
 
     /** Checks that a start at {@code site} repeats no record before {@code bound}. */

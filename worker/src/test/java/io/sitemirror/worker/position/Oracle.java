@@ -17,7 +17,7 @@ enum Oracle {
     /** P5: during a broker's failover, positions without a replica there are at most 2.5 s old. */
     BROKER_ISOLATION,
     /**
-     * As {@link #BROKER_ISOLATION}, for a position that has just moved, been rewound or been clamped, while the broker
+     * As {@link #BROKER_ISOLATION}, for a position that has just moved or been rewound, while the broker
      * has a replica of the workers' state.
      */
     STATE_ISOLATION,
@@ -35,6 +35,8 @@ enum Oracle {
     INDEPENDENT_CONSUMERS,
     /** A rewind is reported as overridden if, and only if, another site outlasts {@code groups.max-overlap}. */
     OVERRIDE_REPORTED,
+    /** A group that nobody has rewound and that is in no conflict is below its furthest commit only if that is reported. */
+    FALSE_REWIND_REPORTED,
     /** A problem is not reported after its cause has ended. */
     PROBLEMS_END
 }

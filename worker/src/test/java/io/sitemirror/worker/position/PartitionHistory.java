@@ -59,6 +59,7 @@ final class PartitionHistory {
 
     private int processedEnd;
     private int maxCommit;
+    private boolean lowered;
     private String lastCommitSite = "";
     private long lastVersionChangeNanos;
     private int minStart = Integer.MAX_VALUE;
@@ -73,12 +74,18 @@ final class PartitionHistory {
         return lastVersionChangeNanos;
     }
 
+    /** Returns whether only a commit that resembles a rewind can have lowered the position. */
+    boolean hasOnlyAdvances() {
+        return !lowered;
+    }
+
     int getMaxCommit() {
         return maxCommit;
     }
 
     /** Records that the group reads at a site where retention has deleted the records before {@code position}. */
     void addRaisedStart(int position) {
+        lowered |= position > 0;
         maxCommit = Math.max(maxCommit, position);
         completeRecords(0, position);
     }
@@ -91,6 +98,13 @@ final class PartitionHistory {
                     .computeIfAbsent(site, unused -> new BitSet())
                     .set(Math.min(getLowerBound(site), position), position);
         }
+    }
+
+    /** Records that a consumer starts in a log that begins at {@code startIndex}, and so cannot read passed records before it. */
+    void inheritPassedRecords(String site, int startIndex) {
+        BitSet inherited = new BitSet();
+        passedRecords.values().forEach(records -> inherited.or(records.get(0, startIndex)));
+        passedRecords.computeIfAbsent(site, unused -> new BitSet()).or(inherited);
     }
 
     void addStart(int position) {
@@ -114,6 +128,7 @@ final class PartitionHistory {
 
     /** Records that the next commit at {@code site} requires the records from {@code position} on to be processed. */
     void addRewind(String site, int position) {
+        lowered = true;
         BitSet completedRecords = new BitSet();
         completedRecords.set(0, position);
         addPossibleRewind(site);
@@ -168,6 +183,7 @@ final class PartitionHistory {
 
     /** Records that the commits of {@code site} after {@code timeNanos} may never become checkpoints. */
     void discardCommitsAfter(String site, long timeNanos) {
+        lowered = true;
         SiteHistory history = getSite(site);
         BitSet retainedRewinds = new BitSet();
         history.maxDuePositions.clear();
@@ -237,6 +253,7 @@ final class PartitionHistory {
 
     /** Discards both bounds, as a reported conflict does. They return as the sites' later commits become due. */
     void discardBounds(long timeNanos) {
+        lowered = true;
         rewinds.clear();
         sites.clear();
         for (String site : AbstractMesh.SITE_NAMES) {

@@ -156,10 +156,15 @@ final class PositionSimulation {
         advanceSeconds(3);
         for (CopyingSite site : mesh.sites) {
             reportCheckers.forEach(checker -> checker.checkStates(site));
+            groups.forEach(group -> group.checker.checkFalseRewinds(site));
             List<String> kinds = site.getProblemKinds().stream()
                     .filter(kind ->
                             !kind.equals("position_below_log_start") || !results.episodes.contains(Episode.RETENTION))
                     .filter(kind -> !kind.equals(GroupChecker.OVERRIDE_PROBLEM))
+                    .filter(kind -> !GroupChecker.AMBIGUITY_PROBLEMS.contains(kind)
+                            || groups.stream()
+                                    .anyMatch(group -> !group.checker.mayBeAmbiguous()
+                                            && site.getProblemKinds(group.name).contains(kind)))
                     .toList();
             results.checkCondition(Oracle.PROBLEMS_END, kinds.isEmpty(), () -> site + " reports " + kinds);
         }

@@ -79,12 +79,11 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
     }
 
     private boolean isAgeApplicable(CopyingSite target) {
-        long nowNanos = mesh.simulation.getNanoTime();
-        return nowNanos - faults.getLastWorkerChangeNanos(target) >= FaultInjector.REASSIGNMENT_NANOS
-                && nowNanos - group.checker.getLastActiveNanos(target) >= GroupChecker.MAX_AGE_NANOS
+        return target.isAssignmentApplied()
+                && group.checker.isStopped(target)
                 && group.isCoordinatorAvailable(target)
                 && target.coordinator.isStable(group.name)
-                && target.getProblemKinds(group.name).isEmpty();
+                && !target.getProblemKinds(group.name).contains(GroupChecker.CONFLICT_PROBLEM);
     }
 
     private void checkAge(String source, CopyingSite target, long translatedNanos) {
