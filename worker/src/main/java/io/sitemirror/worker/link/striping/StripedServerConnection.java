@@ -19,12 +19,14 @@ final class StripedServerConnection implements Connection {
     private final List<Connection> stripes = new ArrayList<>();
     private final Runnable closeListener;
     private @Nullable ConnectionHandler handler;
+    private Connection lastStripe;
     private int nextSequence;
     private boolean closed;
 
     StripedServerConnection(Connection firstStripe, Runnable closeListener) {
         this.closeListener = closeListener;
         stripes.add(firstStripe);
+        lastStripe = firstStripe;
     }
 
     void open(Function<Connection, ConnectionHandler> acceptor) {
@@ -65,7 +67,9 @@ final class StripedServerConnection implements Connection {
                 .writeInt(nextSequence++)
                 .writeByte((int)
                         Math.min(StripedTransport.MAX_STRIPE_COUNT, 1 + inFlightBytes / IN_FLIGHT_BYTES_PER_STRIPE));
-        Objects.requireNonNullElse(findWritableStripe(), stripes.get(0)).send(Unpooled.wrappedBuffer(header, message));
+        // A burst ends on the stripe that admitted it. A fixed stripe would queue the rest of every burst.
+        lastStripe = Objects.requireNonNullElse(findWritableStripe(), lastStripe);
+        lastStripe.send(Unpooled.wrappedBuffer(header, message));
     }
 
     @Override
