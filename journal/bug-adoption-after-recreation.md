@@ -34,7 +34,7 @@ replaces the largest timestamp (`MirrorMakerAdopterTest.timeOfTheProgressBoundsT
 Its logs equal those of the reloaded origin, so that trades a silent loss for reported duplicates (`continuesAfterAKilledMirrorMakerThatStartedLate` is expected to fail).
 A first version also compared the timestamps, and failed `continuesIfTheCopyHasDeletedARecordWithALaterTimestamp`.
 
-**What no worker can know.** Kafka stores no creation time of a topic, and the progress has no topic ID, so the records are the only evidence. A new origin with old timestamps and an emptied remote topic
+**What remains.** Kafka stores no creation time of a topic, and the progress has no topic ID, so workers rely on the records. A new origin with old timestamps and an emptied remote topic
 equal an old origin that retains longer than its remote topic. A reloaded origin whose records below the progress end like the adopted ones equals an origin that MirrorMaker 2 copied from a later offset.
-In each pair, resuming skips records in the first history, and starting again duplicates them in the second.
+In each pair, resuming skips records in the first history, and starting again duplicates them in the second. MirrorMaker 2's own offset syncs might separate the second pair; reading them was not attempted.
 `copiesARecreatedOriginFromItsStartIfRetentionHasEmptiedTheRemoteTopic` and `copiesTheEarlierRecordsOfAnOriginThatWasReloadedWithTheAdoptedOnes` are expected to fail.
