@@ -9,3 +9,8 @@
 **Test.** `GroupLifecycleTest.reusedGroupIdKeepsNoOffsetOfTheDeletedGroup`
 
 **Cost.** The log does not tell expiry from deletion, so a restart after a complete expiry also resets the other sites. A group deleted at one site and next started at another still finds its translations.
+
+## A deletion at only the group's own site
+
+That history [equals a cleanup after a move](bug-ambiguous-histories.md), so the other sites must keep their offsets. `failover` called it `ready` for an `assign()` group,
+and `no position` for a subscribed one although the offsets existed. Both are now `inexact`. `GroupDeletionTest.moveOfAGroupThatWasDeletedAtItsOwnSiteIsInexact` failed before.

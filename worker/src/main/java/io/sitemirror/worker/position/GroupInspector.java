@@ -187,7 +187,7 @@ final class GroupInspector {
             if (current != null && current.version().kind() == CheckpointVersion.Kind.COMMIT) {
                 commitSources.add(position.getSource());
             }
-            if (current != null && isBehindCurrentCommit(position, current)) {
+            if (topics.isDeletedAtSource() || (current != null && isBehindCurrentCommit(position, current))) {
                 summary.setInexact(true);
             }
             if (isTranslationWithheld(position)) {

@@ -21,6 +21,7 @@ final class TopicInspector {
     private final Map<String, Long> firstSeedSeconds = new TreeMap<>();
     private final Set<String> presumedTopics = new HashSet<>();
     private boolean subscribes;
+    private boolean deletedAtSource;
 
     TopicInspector(TopicCatalog catalog, GroupState group) {
         this.catalog = catalog;
@@ -46,14 +47,26 @@ final class TopicInspector {
         }
         presumedTopics.removeAll(otherTopics);
         if (!group.hasCommit()) {
-            group.positions.values().stream()
-                    .filter(this::hasOffsetOfDeletedTopic)
-                    .forEach(position -> readTopics.add(position.partition.topic()));
+            for (PositionState position : group.positions.values()) {
+                if (position.getCommittedOffset() != PositionState.NO_OFFSET
+                        && (hasOffsetOfDeletedTopic(position)
+                                || position.getCheckpoints().stream()
+                                        .anyMatch(checkpoint ->
+                                                checkpoint.position().offset() > 0))) {
+                    readTopics.add(position.partition.topic());
+                    deletedAtSource |= !hasOffsetOfDeletedTopic(position);
+                }
+            }
         }
     }
 
+    /** Returns whether the group has offsets here, although it expired or was deleted where it last ran. That may have been a reset. */
+    boolean isDeletedAtSource() {
+        return deletedAtSource;
+    }
+
     /** Returns whether {@code position} has an offset in a copy whose origin has been deleted since the last commit. */
-    boolean hasOffsetOfDeletedTopic(PositionState position) {
+    private boolean hasOffsetOfDeletedTopic(PositionState position) {
         RemoteTopic copy = catalog.remoteTopics().get(position.partition.topic());
         return copy != null
                 && position.getCommittedOffset() != PositionState.NO_OFFSET

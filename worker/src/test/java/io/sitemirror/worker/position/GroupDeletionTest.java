@@ -2,11 +2,13 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -336,6 +338,23 @@ class GroupDeletionTest extends CommitScenario {
 
         assertThat(new SimulatedCommands(mesh, report -> {}).runFailover(east, GROUP, Duration.ofSeconds(15)))
                 .isTrue();
+    }
+
+    /** The deletion was either a cleanup after the move, or a reset that the move would undo. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveOfAGroupThatWasDeletedAtItsOwnSiteIsInexact(boolean subscribes) {
+        if (subscribes) {
+            north.joinGroup(GROUP, List.of(ORIGIN));
+            commitAndWait(north, 200);
+            north.leaveGroup(GROUP);
+        }
+        deleteGroup(north);
+        List<FailoverReport> reports = new ArrayList<>();
+
+        new SimulatedCommands(mesh, reports::add).runFailover(east, GROUP, Duration.ofSeconds(15));
+
+        assertThat(reports.get(reports.size() - 1).groups().get(0).state()).isEqualTo(FailoverReport.State.INEXACT);
     }
 
     @Test
