@@ -13,5 +13,6 @@ A target whose brokers reject it commits the offset without it, as before.
 
 **Cost.** Up to 32 KiB per checkpoint in memory. A shard remembers a rejected length until it moves or its worker restarts.
 
-**Limit.** A block of 16 positions stores 640 KiB of long metadata, which keeps it within the 2 MiB of existing state topics. That covers 13 KiB per position from each of three sites, or Kafka's maximum from one.
-The remainder is mirrored, but a takeover at the source blanks it until the next commit. `LongMetadataTest.maximumMetadataOfTwoSitesInSixteenPartitionsIsStored` is expected to fail.
+**Large blocks.** A block of 16 positions stores 640 KiB of long metadata, which keeps it within the 2 MiB of existing state topics. That covers 13 KiB per position from each of three sites, or Kafka's maximum from one.
+A takeover at the source used to blank the remainder. Each further value is now a record of its own, which released workers ignore, and the block has its hash.
+`LongMetadataTest.maximumMetadataOfTwoSitesInSixteenPartitionsIsStored` was an expected failure.

@@ -2,8 +2,11 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.position.session.ShardId;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -67,11 +70,23 @@ class LongMetadataTest extends CommitScenario {
                         .metadata()
                         .length())
                 .toList();
-        assertThat(lengths).contains((int) Short.MAX_VALUE);
-        KnownBug.expectFailure(
-                "long-commit-metadata",
-                "metadata lengths",
-                () -> assertThat(lengths).as("metadata lengths").containsOnly((int) Short.MAX_VALUE));
+        assertThat(lengths).as("metadata lengths").containsOnly((int) Short.MAX_VALUE);
+
+        listPartitions(north)
+                .forEach(partition -> north.coordinator.commitOffset(
+                        GROUP, partition, new OffsetAndMetadata(400, Optional.of(0), "")));
+        mesh.advanceSeconds(15);
+        Map<ByteBuffer, Integer> sizes = new HashMap<>();
+        north.coordinator
+                .getLog(ShardId.STATE_TOPIC, GROUP)
+                .getRecordHistory()
+                .forEach(record -> sizes.put(
+                        record.key(),
+                        record.value() == null ? 0 : record.value().remaining()));
+        assertThat(sizes.values())
+                .as("records with East's metadata")
+                .filteredOn(size -> size > Short.MAX_VALUE)
+                .hasSize(1);
     }
 
     private void commitMaximumMetadata(SimulatedSite site, long position) {

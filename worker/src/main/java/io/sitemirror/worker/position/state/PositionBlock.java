@@ -12,6 +12,9 @@ public final class PositionBlock {
     public final int index;
     public final List<PositionState> positions = new ArrayList<>();
 
+    /** How many further records hold commit metadata of these positions. */
+    public int metadataPartCount;
+
     public PositionBlock(GroupState group, int index) {
         this.group = group;
         this.index = index;

@@ -16,6 +16,7 @@ import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.StoredCheckpointKey;
+import io.sitemirror.worker.proto.StoredMetadata;
 import io.sitemirror.worker.proto.StoredPositionBlock;
 import io.sitemirror.worker.proto.StoredPositionBlock.Position;
 import io.sitemirror.worker.proto.StoredShardProgress;
@@ -26,6 +27,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +50,7 @@ public final class StateCodec {
     public static List<KeyValue> drainChanges(ShardState state, StoredShardProgress progress) {
         List<KeyValue> records = new ArrayList<>();
         IdentityHashMap<CheckpointVersion, CheckpointGeneration> versions = new IdentityHashMap<>();
-        ShardState.drainQueue(state.blocksToStore).forEach(block -> records.add(encodeBlock(block, versions)));
+        ShardState.drainQueue(state.blocksToStore).forEach(block -> addBlock(records, block, versions));
         ShardState.drainQueue(state.subscriptionsToStore)
                 .forEach(key -> records.add(encodeSubscription(key.group(), key.key())));
         if (state.knownTopics.isStoreDue()) {
@@ -74,7 +76,8 @@ public final class StateCodec {
         List<KeyValue> tombstones = new ArrayList<>();
         for (var keys = records.keySet().iterator(); keys.hasNext(); ) {
             StoredCheckpointKey key = StoredCheckpointKey.parseFrom(skipVersion(keys.next()));
-            if ((key.hasSubscription() || key.hasBlockIndex()) && !isOwnGroup.test(key.getGroup())) {
+            if ((key.hasSubscription() || key.hasBlockIndex() || key.hasMetadataPart())
+                    && !isOwnGroup.test(key.getGroup())) {
                 keys.remove();
                 tombstones.add(createRecord(key.toBuilder(), null));
             }
@@ -122,6 +125,8 @@ public final class StateCodec {
                 group.setStartTimeMs(block.getGroupStartTimeMs());
                 group.seeded |= block.getGroupSeeded();
                 group.commitTimestampMs = Math.max(group.commitTimestampMs, block.getGroupCommitTimestampMs());
+                List<String> parts = readMetadataParts(records, key);
+                Iterator<String> unreadParts = parts.iterator();
                 for (Position stored : block.getPositionsList()) {
                     TopicPartition partition =
                             new TopicPartition(tables.topics().get(stored.getTopicIndex()), stored.getPartition());
@@ -129,7 +134,8 @@ public final class StateCodec {
                         throw new IOException("Group " + group.name + " has two positions in " + partition);
                     }
                     PositionState position = state.createPosition(group, partition, key.getBlockIndex());
-                    tables.restorePosition(stored, position);
+                    tables.restorePosition(stored, position, unreadParts);
+                    Objects.requireNonNull(position.getBlock()).metadataPartCount = parts.size();
                     state.finishRestore(position);
                 }
             }
@@ -140,7 +146,51 @@ public final class StateCodec {
         return progress;
     }
 
-    private static KeyValue encodeBlock(PositionBlock block, Map<CheckpointVersion, CheckpointGeneration> versions) {
+    private static List<String> readMetadataParts(Map<ByteBuffer, ByteBuffer> records, StoredCheckpointKey blockKey)
+            throws IOException {
+        List<String> parts = new ArrayList<>();
+        while (true) {
+            StoredCheckpointKey key = createPartKey(blockKey.getGroup(), blockKey.getBlockIndex(), parts.size())
+                    .build();
+            ByteBuffer value = records.get(ByteBuffer.wrap(prependVersion(key)));
+            if (value == null) {
+                return parts;
+            }
+            parts.add(StoredMetadata.parseFrom(skipVersion(value)).getMetadata());
+        }
+    }
+
+    private static StoredCheckpointKey.Builder createPartKey(String group, int blockIndex, int partIndex) {
+        return StoredCheckpointKey.newBuilder()
+                .setGroup(group)
+                .setMetadataPart(StoredCheckpointKey.MetadataPart.newBuilder()
+                        .setBlockIndex(blockIndex)
+                        .setPartIndex(partIndex));
+    }
+
+    /** Tombstones are in descending order, so that an interrupted write leaves consecutive parts. */
+    private static void addBlock(
+            List<KeyValue> records, PositionBlock block, Map<CheckpointVersion, CheckpointGeneration> versions) {
+        MetadataEncoder encoder = new MetadataEncoder();
+        KeyValue blockRecord = encodeBlock(block, encoder, versions);
+        for (int index = 0; index < encoder.parts.size(); index++) {
+            records.add(createRecord(
+                    createPartKey(block.group.name, block.index, index),
+                    StoredMetadata.newBuilder()
+                            .setMetadata(encoder.parts.get(index))
+                            .build()));
+        }
+        records.add(blockRecord);
+        for (int index = block.metadataPartCount - 1; index >= encoder.parts.size(); index--) {
+            records.add(createRecord(createPartKey(block.group.name, block.index, index), null));
+        }
+        block.metadataPartCount = encoder.parts.size();
+    }
+
+    private static KeyValue encodeBlock(
+            PositionBlock block,
+            MetadataEncoder metadataEncoder,
+            Map<CheckpointVersion, CheckpointGeneration> versions) {
         StoredPositionBlock.Builder value = StoredPositionBlock.newBuilder()
                 .setDiscoveryTimeMs(block.group.getStoredDiscoveryTimeMs())
                 .setGroupStartTimeMs(block.group.getStartTimeMs())
@@ -148,7 +198,6 @@ public final class StateCodec {
                 .setGroupCommitTimestampMs(block.group.commitTimestampMs);
         BlockTables tables =
                 new BlockTables(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-        MetadataEncoder metadataEncoder = new MetadataEncoder();
         for (PositionState position : block.positions) {
             value.addPositions(tables.encodePosition(position, metadataEncoder));
         }
@@ -227,18 +276,32 @@ public final class StateCodec {
         return content;
     }
 
-    /** Encodes the commit metadata of one block, and omits long values that would exceed the topic's message limit. */
+    /** Encodes the commit metadata of one block, and sets aside the values that would exceed the topic's message limit. */
     private static final class MetadataEncoder {
         private static final int MAX_LONG_METADATA_SIZE = 640 << 10;
 
+        final List<String> parts = new ArrayList<>();
         private int longMetadataSize;
+
+        /** After an interrupted write, a part can be that of a later commit. */
+        static String readMetadata(StoredPositionBlock.Entry entry, Iterator<String> parts) {
+            if (!entry.hasMetadataPartHash()) {
+                return entry.getLongMetadata().isEmpty() ? entry.getMetadata() : entry.getLongMetadata();
+            }
+            String metadata = parts.hasNext() ? parts.next() : "";
+            return metadata.hashCode() == entry.getMetadataPartHash() ? metadata : "";
+        }
 
         StoredPositionBlock.Entry.Builder addMetadata(StoredPositionBlock.Entry.Builder entry, String metadata) {
             if (!Checkpoint.isLongMetadata(metadata)) {
                 return entry.setMetadata(metadata);
             }
             longMetadataSize += CodedOutputStream.computeStringSizeNoTag(metadata);
-            return longMetadataSize <= MAX_LONG_METADATA_SIZE ? entry.setLongMetadata(metadata) : entry;
+            if (longMetadataSize <= MAX_LONG_METADATA_SIZE) {
+                return entry.setLongMetadata(metadata);
+            }
+            parts.add(metadata);
+            return entry.setMetadataPartHash(metadata.hashCode());
         }
     }
 
@@ -277,12 +340,12 @@ public final class StateCodec {
             return stored.build();
         }
 
-        void restorePosition(Position stored, PositionState position) {
+        void restorePosition(Position stored, PositionState position, Iterator<String> metadataParts) {
             List<Checkpoint> checkpoints = new ArrayList<>();
             PositionState.LocalCommit commit = null;
             for (StoredPositionBlock.Entry entry : stored.getCheckpointsList()) {
                 CheckpointVersion version = versions.get(entry.getGenerationIndex());
-                String metadata = entry.getLongMetadata().isEmpty() ? entry.getMetadata() : entry.getLongMetadata();
+                String metadata = MetadataEncoder.readMetadata(entry, metadataParts);
                 if (entry.hasTopicIdIndex()) {
                     checkpoints.add(new Checkpoint(version, decodeOrigin(entry), metadata));
                 } else {
