@@ -33,12 +33,23 @@ whose first commit equals a reset. It now applies only to groups that subscribe,
 `PositionSimulationTest.failoverSeesARecentDeletionInAnUnreadTopic` required the skip, so the oracle's lower bound now also stops at a raised seed.
 The cost is that a group which chose `latest` without configuring it for the workers reads the older records after a failback, as it would from any seed.
 
+## The group's own site, early commits and resets
+
+| Case | Fix | Test in `RaisedStartTest` |
+|---|---|---|
+| Records are deleted between two commits at one site | The worker notes when it sees the log start above a local commit. The next commit past that start gets a gap if no consumer ran then, or if it comes 7 s later. | `otherSitesKeepTheUnreadRecordsThatTheGroupsOwnSiteDeleted` |
+| The first commit after a move comes while the log start is cached | It waits up to 0.4 s for a lookup. An earlier attempt waited at every first commit and without a bound, and two simulation seeds failed. | `startDirectlyAfterTheDeletionHasItsGap` |
+| An `assign()` group's forward reset got a gap | Its checkpoints say that it commits leader epochs | `otherSitesFollowAResetWhereAnAssignedConsumerHasNeverCommitted` |
+| Further gaps were dropped from a full list | The oldest losses are merged | `lastOfFortyDeletionsHasItsGap` |
+
+The first three were expected failures. `deletionBetweenTwoLocalCommitsHoldsNoSite` required the opposite result for the same history as the first, and now has a running member.
+The simulation's oracle required that skip too, in seeds 229 and 527; its lower bound now stops at every raised start.
+
+**Rejected.** A gap whenever the log start is above the previous commit. Kafka Streams deletes records directly after each commit, and would be held for good; see `deletionDirectlyAfterEachCommitHoldsNoSite`.
+
+**Cost.** A consumer that commits records over 7 s after their deletion repeats after a move. Workers poll the log start of every partition with a local commit, and each change evaluates its positions again.
+
 ## Open
 
-| Case without a gap | State | Expected failure in `RaisedStartTest` |
-|---|---|---|
-| Records are deleted between two commits at one site | The commits equal those of a consumer that has read them. | `otherSitesKeepTheUnreadRecordsThatTheGroupsOwnSiteDeleted` |
-| The first commit comes within 5 s of the deletion, while the log start is cached | An attempt made each run's first commit wait for a lookup of the log start. It passed this test, but seeds 62 and 433 of `PositionSimulationTest` then failed, with a false rewind after a compaction and a refused failover. Whether the wait caused them or only changed the histories was not determined, so it was not kept. | `startDirectlyAfterTheDeletionHasItsGap` |
-
-`otherSitesFollowAResetWhereAnAssignedConsumerHasNeverCommitted` is expected to fail for the opposite reason: that reset gets a gap. Following it was tried first, and caused the skip above.
-Separating the two needs checkpoints that say whether the group commits leader epochs, which was not attempted.
+A running consumer that commits within 12 s of a deletion leaves the same log and commits as an application that deletes what it has read and then commits. So does one whose site had no worker.
+A gap for both would freeze such an application's positions in plain use. `overtakenMemberThatCommitsAtOnceHasItsGap` is expected to fail.

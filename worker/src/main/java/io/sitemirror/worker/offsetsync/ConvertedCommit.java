@@ -19,6 +19,9 @@ public record ConvertedCommit(
         OriginPosition position, boolean exact, @Nullable List<OriginGap> gaps, int staleEpoch) {
     public static final int MAX_GAP_COUNT = 32;
 
+    /** A commit at an origin inherits no more gaps within one topic. */
+    private static final int MAX_UNMERGED_GAP_COUNT = MAX_GAP_COUNT / 2;
+
     public ConvertedCommit(OriginPosition position, boolean exact, @Nullable List<OriginGap> gaps) {
         this(position, exact, gaps, OriginPosition.UNKNOWN_EPOCH);
     }
@@ -41,11 +44,15 @@ public record ConvertedCommit(
                 .orElse(null);
     }
 
+    /** Returns the consumer's last position in the incarnation {@code topicId}, or null. */
+    public @Nullable OriginPosition findReadEnd(Uuid topicId) {
+        return position.topicId().equals(topicId) ? position : findTopicEnd(topicId);
+    }
+
     /** Returns the range that covers all offsets below {@code limit} which the consumer has not read, or null. */
     public @Nullable OriginGap findUnreadRange(OriginPosition limit) {
-        OriginPosition readEnd = position.topicId().equals(limit.topicId())
-                ? position
-                : new OriginPosition(limit.topicId(), OriginPosition.UNKNOWN_EPOCH, 0);
+        OriginPosition readEnd = Objects.requireNonNullElse(
+                findReadEnd(limit.topicId()), new OriginPosition(limit.topicId(), OriginPosition.UNKNOWN_EPOCH, 0));
         return Stream.concat(streamGaps(), Stream.of(new OriginGap(readEnd, limit)))
                 .filter(gap -> gap.end().topicId().equals(limit.topicId()))
                 .map(gap -> gap.end().offset() > limit.offset() ? new OriginGap(gap.start(), limit) : gap)
@@ -72,9 +79,10 @@ public record ConvertedCommit(
     public ConvertedCommit addPassedLosses(List<OriginGap> candidates) {
         List<OriginGap> result = new ArrayList<>(streamGaps().toList());
         for (OriginGap loss : candidates) {
+            OriginPosition readEnd = findReadEnd(loss.end().topicId());
             if (loss.isRetentionLoss()
-                    && loss.end().topicId().equals(position.topicId())
-                    && loss.end().offset() <= position.offset()
+                    && readEnd != null
+                    && loss.end().offset() <= readEnd.offset()
                     && result.stream().noneMatch(gap -> gap.containsLoss(loss))) {
                 // A gap's start marks all before it as read, except the gaps that precede it in the list.
                 int index = 0;
@@ -85,6 +93,23 @@ public record ConvertedCommit(
             }
         }
         return gaps == null || result.size() == gaps.size() ? this : withGaps(result.stream());
+    }
+
+    /** Returns this commit with room for further gaps. The records between two merged losses count as unread. */
+    public ConvertedCommit mergeOldestLosses() {
+        List<OriginGap> result = new ArrayList<>(streamGaps().toList());
+        int index = 0;
+        while (result.size() > MAX_UNMERGED_GAP_COUNT && index < result.size() - 1) {
+            OriginGap first = result.get(index);
+            OriginGap second = result.get(index + 1);
+            if (first.isRetentionLoss() && second.isRetentionLoss() && second.startsAfter(first)) {
+                result.set(index, first.containsLoss(second) ? first : new OriginGap(first.start(), second.end()));
+                result.remove(index + 1);
+            } else {
+                index++;
+            }
+        }
+        return gaps == null ? this : withGaps(result.stream());
     }
 
     /**

@@ -105,6 +105,19 @@ public interface OffsetTranslator {
     /** Returns the local log start, or -1 during its lookup. The change listener need not be called. */
     long findLogStart(TopicPartition partition);
 
+    /**
+     * Returns the log start at {@code nanoTime} or later, or the last known one if the leader is slow. After -1, the
+     * change listener is called.
+     */
+    default long findLogStartSince(TopicPartition partition, long nanoTime) {
+        return Math.max(0, findLogStart(partition));
+    }
+
+    /** Returns the last known log start or -1, and invalidates the partition when its log start passes {@code offset}. */
+    default long watchLogStart(TopicPartition partition, long offset) {
+        return findLogStart(partition);
+    }
+
     /** Returns whether the last known log start is above offset 0. */
     default boolean hasDeletedRecords(TopicPartition partition) {
         return findLogStart(partition) > 0;

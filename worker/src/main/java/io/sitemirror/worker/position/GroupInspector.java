@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -100,21 +99,22 @@ final class GroupInspector {
 
     /** The origin cannot tell markers and aborted records from others without reading them, but a copy can. */
     private void addEmptyRewoundRanges(PositionState position, String originName, GroupSummary.Builder summary) {
-        for (Checkpoint further : listCommitsAfterRewind(position)) {
-            if (!mayHaveRecordsBefore(position, further, summary)) {
-                summary.addEmptyRewoundRanges(createRewoundRange(position, originName, further));
+        // Checkpoints that are equal here differ at the origin, which can therefore select another one.
+        for (Checkpoint rewind : position.getCheckpoints()) {
+            for (Checkpoint further : listCommitsAfterRewind(position, rewind)) {
+                if (!mayHaveRecordsBetween(position, rewind, further, summary)) {
+                    summary.addEmptyRewoundRanges(createRewoundRange(position, originName, rewind, further));
+                }
             }
         }
     }
 
     private static GroupSummary.OffsetRange createRewoundRange(
-            PositionState position, String originName, Checkpoint further) {
+            PositionState position, String originName, Checkpoint rewind, Checkpoint further) {
         return GroupSummary.OffsetRange.newBuilder()
                 .setTopic(originName)
                 .setPartition(position.partition.partition())
-                .setStartOffset(Objects.requireNonNull(position.findCheckpoint(position.getSource()))
-                        .position()
-                        .offset())
+                .setStartOffset(rewind.position().offset())
                 .setEndOffset(further.position().offset())
                 .build();
     }
@@ -247,9 +247,13 @@ final class GroupInspector {
 
     /** The late commit of an old consumer looks like a rewind, so an operator must see what it would repeat. */
     private long countRewoundRecords(PositionState position, GroupSummary.Builder summary) {
-        GroupSummary.OffsetRange range = listCommitsAfterRewind(position).stream()
-                .filter(further -> mayHaveRecordsBefore(position, further, summary))
-                .map(further -> createRewoundRange(position, position.partition.topic(), further))
+        Checkpoint current = position.findCheckpoint(position.getSource());
+        if (current == null) {
+            return 0;
+        }
+        GroupSummary.OffsetRange range = listCommitsAfterRewind(position, current).stream()
+                .filter(further -> mayHaveRecordsBetween(position, current, further, summary))
+                .map(further -> createRewoundRange(position, position.partition.topic(), current, further))
                 .max(Comparator.comparingLong(GroupSummary.OffsetRange::getEndOffset))
                 .orElse(null);
         if (range == null) {
@@ -261,11 +265,8 @@ final class GroupInspector {
         return range.getEndOffset() - range.getStartOffset();
     }
 
-    private static List<Checkpoint> listCommitsAfterRewind(PositionState position) {
-        Checkpoint current = position.findCheckpoint(position.getSource());
-        if (current == null
-                || !current.version().isRewind()
-                || position.mergeVersions().isIndependent()) {
+    private static List<Checkpoint> listCommitsAfterRewind(PositionState position, Checkpoint current) {
+        if (!current.version().isRewind() || position.mergeVersions().isIndependent()) {
             return List.of();
         }
         return position.getCheckpoints().stream()
@@ -275,15 +276,13 @@ final class GroupInspector {
     }
 
     /** Origin offsets that differ only by markers and aborted records have the same offset in a copy. */
-    private boolean mayHaveRecordsBefore(PositionState position, Checkpoint checkpoint, GroupSummary.Builder summary) {
+    private boolean mayHaveRecordsBetween(
+            PositionState position, Checkpoint rewind, Checkpoint checkpoint, GroupSummary.Builder summary) {
         if (!scope.includesPartition(position.partition) || scope.isOrigin(position.partition)) {
             return true;
         }
         LocalPosition translation = offsets.toLocal(position.partition, checkpoint.position());
-        LocalPosition current = offsets.toLocal(
-                position.partition,
-                Objects.requireNonNull(position.findCheckpoint(position.getSource()))
-                        .position());
+        LocalPosition current = offsets.toLocal(position.partition, rewind.position());
         summary.setLookupPending(summary.getLookupPending() || translation == null || current == null);
         return current == null
                 || current.kind() != LocalPosition.Kind.EXACT

@@ -141,7 +141,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         producers = new ProducerPool(session, claim, transactionScheduler);
         clampedStore = new ClampedStore(session, state, requestTick);
         store = new StateStore(session, claim, state, clampedStore, this::onStateLoaded, requestTick);
-        converter = new CommitConverter(state, context.offsets());
+        converter = new CommitConverter(state, context.offsets(), scheduler);
         sweep = new ExpirySweep(state, scheduler, scheduler.getCurrentTimeMillis());
     }
 

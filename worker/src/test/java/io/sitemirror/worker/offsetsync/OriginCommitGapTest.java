@@ -9,10 +9,16 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
+import io.sitemirror.worker.position.ingest.RaisedStartGaps;
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
@@ -119,6 +125,52 @@ class OriginCommitGapTest extends SyncScenario {
         }
 
         assertThat(translateCommit(COPY, commit)).isEqualTo(new LocalPosition(expectedOffset, kind));
+    }
+
+    @Test
+    void commitAtTheOriginPassesNoUnreadRecordOfAnEvictedSegment() {
+        ConvertedCommit former = createOriginCommit(104);
+        for (int count = 0; count < 17; count++) {
+            copyNewIncarnation(recreateOrigin());
+        }
+        ConvertedCommit commit = convertCommitAfter(ORIGIN, 3, 0, former);
+
+        LocalPosition translation =
+                site.translate(translator -> translator.toLocal(COPY, commit.position(), commit.gaps(), 5));
+
+        assertThat(translation).isEqualTo(new LocalPosition(5, Kind.BEFORE_GAP));
+    }
+
+    /** The group is at offset 104 of the former topic. The new topic starts at offset 11 of the copy. */
+    @ParameterizedTest
+    @CsvSource({
+        "true, 3, ''",
+        "true, 8, 104-107",
+        "true, 11, 104-110",
+        "true, 15, 104-110 0-4",
+        "false, 4, 0-4",
+        "false, 0, ''"
+    })
+    void raisedStartInAFormerTopicHasALossInEachIncarnation(
+            boolean inCopy, long logStartOffset, String expectedLosses) {
+        CheckpointVersion version = CheckpointVersion.startRun(List.of(), "east", Lineage.ROOT, 1_000);
+        Checkpoint former = new Checkpoint(version, createPosition(104), "");
+        copyNewIncarnation(recreateOrigin());
+        TopicPartition partition = inCopy ? COPY : ORIGIN;
+        site.cluster.getLog(partition).deleteRecordsBefore(logStartOffset);
+        long offset = inCopy ? 18 : 7;
+        ConvertedCommit commit = convertCommitAfter(partition, offset, 0, former.toConvertedCommit());
+
+        ConvertedCommit result = site.translate(translator -> {
+            RaisedStartGaps gaps = new RaisedStartGaps(translator, partition, List.of(former));
+            return gaps.addGaps(commit, offset, gaps.findStarts(commit, null));
+        });
+
+        assertThat(result.gaps().stream()
+                        .filter(OriginGap::isRetentionLoss)
+                        .map(gap -> gap.start().offset() + "-" + gap.end().offset())
+                        .collect(Collectors.joining(" ")))
+                .isEqualTo(expectedLosses);
     }
 
     private Uuid recreateOrigin() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.testing.KnownBug;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -63,10 +64,12 @@ class RaisedStartTest {
 
     @ParameterizedTest
     @CsvSource({"north, harbor", "harbor, north"})
-    void deletionBetweenTwoLocalCommitsHoldsNoSite(String source, String target) {
+    void deletionShortlyBeforeTheCommitOfAMemberHoldsNoSite(String source, String target) {
         commitAndWait(source, 10);
+        joinGroup(target);
         commitAndWait(target, 20);
-        deleteRecordsBefore(target, 30);
+        deleteRecordsWithoutWait(target, 30);
+        mesh.advanceSeconds(6);
 
         commitAndWait(target, 40);
 
@@ -74,11 +77,47 @@ class RaisedStartTest {
         assertThat(fetchIndex("east")).isEqualTo(40);
     }
 
-    /** The stopped consumer resets to record 30. Its commits equal those of one that has read the deleted records. */
+    /** The consumer is stopped, or stalled as a member, and then resets to record 30. */
+    @ParameterizedTest
+    @CsvSource({
+        "harbor, north, false, false",
+        "north, harbor, false, false",
+        "harbor, north, true, false",
+        "north, harbor, true, true",
+        "harbor, north, false, true"
+    })
+    void otherSitesKeepTheUnreadRecordsThatTheGroupsOwnSiteDeleted(
+            String site, String otherSite, boolean hasMember, boolean restartsWorkers) {
+        if (hasMember) {
+            joinGroup(site);
+        }
+        commitAndWait(site, 20);
+        deleteRecordsBefore(site, 30);
+        if (restartsWorkers) {
+            mesh.getSite(site).killWorkers();
+            mesh.getSite(site).restoreWorkers();
+        }
+        mesh.advanceSeconds(hasMember || restartsWorkers ? 15 : 0);
+
+        commitAndWait(site, 40);
+        commitAndWait(site, 50);
+
+        assertThat(fetchIndex(otherSite)).isEqualTo(20);
+        assertThat(fetchIndex("east")).isEqualTo(20);
+        assertThat(fetchIndex(site)).isEqualTo(50);
+
+        deleteRecordsBefore(otherSite, 30);
+        assertThat(fetchIndex(otherSite))
+                .as("position after the same deletion there")
+                .isEqualTo(50);
+    }
+
     @Test
-    void otherSitesKeepTheUnreadRecordsThatTheGroupsOwnSiteDeleted() {
+    void overtakenMemberThatCommitsAtOnceHasItsGap() {
+        joinGroup("harbor");
         commitAndWait("harbor", 20);
-        deleteRecordsBefore("harbor", 30);
+        deleteRecordsWithoutWait("harbor", 30);
+        mesh.advanceSeconds(1);
 
         commitAndWait("harbor", 40);
 
@@ -86,6 +125,52 @@ class RaisedStartTest {
                 "raised-start-passes-records",
                 "but was: 40",
                 () -> assertThat(fetchIndex("north")).isEqualTo(20));
+    }
+
+    @Test
+    void otherSitesFollowAResetOfAnOvertakenCommit() {
+        commitAndWait("harbor", 20);
+        deleteRecordsBefore("harbor", 30);
+
+        resetAtHarbor(45);
+        commitAndWait("harbor", 50);
+
+        assertThat(fetchIndex("north")).isEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"north", "harbor"})
+    void lastOfFortyDeletionsHasItsGap(String site) {
+        mesh.advanceSeconds(60);
+        mesh.sites.forEach(
+                each -> assertThat(each.findLog(PARTITION).getEndIndex()).isGreaterThan(123));
+        commitAndWait(site, 3);
+        for (int index = 3; index <= 120; index += 3) {
+            deleteRecordsBefore(site, index + 1);
+            commitAndWait(site, index + 3);
+            // An irregular interval shows no running consumer.
+            mesh.advanceSeconds(index % 2 * 20);
+        }
+
+        assertThat(fetchIndex("east")).isEqualTo(3);
+        deleteRecordsBefore("east", 119);
+        assertThat(fetchIndex("east")).isEqualTo(120);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"north, harbor", "harbor, north"})
+    void deletionDirectlyAfterEachCommitHoldsNoSite(String source, String target) {
+        commitAndWait(source, 10);
+        mesh.advanceSeconds(2);
+
+        for (int index = 20; index <= 60; index += 4) {
+            commitIndex(target, index);
+            deleteRecordsWithoutWait(target, index);
+            mesh.simulation.advanceTime(Duration.ofMillis(10_450));
+        }
+
+        assertThat(fetchIndex(source)).isEqualTo(60);
+        assertThat(fetchIndex("east")).isEqualTo(60);
     }
 
     @ParameterizedTest
@@ -126,10 +211,7 @@ class RaisedStartTest {
 
         commitAndWait(target, 40);
 
-        KnownBug.expectFailure(
-                "raised-start-passes-records",
-                "but was: 40",
-                () -> assertThat(fetchIndex(source)).isEqualTo(10));
+        assertThat(fetchIndex(source)).isEqualTo(10);
     }
 
     @ParameterizedTest
@@ -234,10 +316,7 @@ class RaisedStartTest {
 
         resetAtHarbor(45);
 
-        KnownBug.expectFailure(
-                "raised-start-passes-records",
-                "but was: 10",
-                () -> assertThat(fetchIndex("north")).isEqualTo(45));
+        assertThat(fetchIndex("north")).isEqualTo(45);
         commitWithoutLeaderEpoch("north", 45);
         commitAndWait("harbor", 50);
         assertThat(fetchIndex("east")).as("position after a reset at north too").isEqualTo(50);
@@ -261,8 +340,7 @@ class RaisedStartTest {
     private void seedPartition(String siteName) {
         addSecondPartition();
         CopyingSite site = mesh.getSite(siteName);
-        site.coordinator.setSubscribedTopics(
-                GROUP, List.of(site.findLog(PARTITION).partition.topic()));
+        joinGroup(siteName);
         partition = SECOND_PARTITION;
         commitAndWait(siteName, 5);
         partition = PARTITION;
@@ -287,18 +365,32 @@ class RaisedStartTest {
         mesh.advanceSeconds(30);
     }
 
+    private void joinGroup(String siteName) {
+        CopyingSite site = mesh.getSite(siteName);
+        site.coordinator.setSubscribedTopics(
+                GROUP, List.of(site.findLog(PARTITION).partition.topic()));
+    }
+
     private void deleteRecordsBefore(String site, int index) {
-        NumberedLog log = mesh.getSite(site).findLog(partition);
-        log.log.deleteRecordsBefore(log.getEntry(index).offset());
+        deleteRecordsWithoutWait(site, index);
         mesh.advanceSeconds(10);
     }
 
+    private void deleteRecordsWithoutWait(String site, int index) {
+        NumberedLog log = mesh.getSite(site).findLog(partition);
+        log.log.deleteRecordsBefore(log.getEntry(index).offset());
+    }
+
     private void commitAndWait(String site, int index) {
+        commitIndex(site, index);
+        mesh.advanceSeconds(30);
+    }
+
+    private void commitIndex(String site, int index) {
         NumberedLog log = mesh.getSite(site).findLog(partition);
         mesh.getSite(site)
                 .coordinator
                 .commitOffset(GROUP, log.partition, new OffsetAndMetadata(log.toOffset(index), Optional.of(0), ""));
-        mesh.advanceSeconds(30);
     }
 
     private int fetchIndex(String site) {

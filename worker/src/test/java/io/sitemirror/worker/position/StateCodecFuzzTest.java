@@ -85,7 +85,7 @@ public class StateCodecFuzzTest {
                         new ActivityDetector(MESH.simulation),
                         position -> {})
                 .planWrites();
-        new CommitConverter(state, SITE.workers.get(0).translator).convertCommits(0, group -> {});
+        new CommitConverter(state, SITE.workers.get(0).translator, MESH.simulation).convertCommits(0, group -> {});
         new ExpirySweep(state, MESH.simulation, 0).runStep(Duration.ZERO);
         for (PositionState position : state.clampedPositionsToStore.drain()) {
             ClampedPosition.encodeKey(position.group.name, position.partition);

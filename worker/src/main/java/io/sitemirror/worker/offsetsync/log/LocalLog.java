@@ -56,6 +56,7 @@ public final class LocalLog {
     private long endLookupNanos;
     private boolean startLookupPending;
     private boolean startRefreshScheduled;
+    private boolean startAwaited;
     private boolean endLookupPending;
     private boolean endLookedUp;
     private boolean endRequested;
@@ -97,6 +98,29 @@ public final class LocalLog {
                 : startOffset;
     }
 
+    /** Returns the log start at {@code nanoTime} or later, {@link #PENDING}, or the last known one after a timeout. */
+    public long findStartSince(long nanoTime) {
+        if ((!startLookupPending && startLookupNanos - nanoTime >= 0)
+                || reader.getNanoTime() - nanoTime >= START_REFRESH_TIMEOUT_NANOS) {
+            return startOffset;
+        }
+        refreshStartOffset();
+        if (!startAwaited) {
+            startAwaited = true;
+            reader.schedule(Duration.ofNanos(START_REFRESH_TIMEOUT_NANOS), () -> {
+                startAwaited = false;
+                listener.onLookupComplete();
+            });
+        }
+        return PENDING;
+    }
+
+    /** Returns the last known log start, and reports an invalidation when a later one passes {@code offset}. */
+    public long watchStartOffset(long offset) {
+        minTranslatedOffset = Math.min(minTranslatedOffset, Math.max(offset, startOffset));
+        return startOffset;
+    }
+
     /** Applies a metadata update. If the leader epoch changed, cancels the reader's operations and returns true. */
     public boolean updateLeaderEpoch() {
         int currentEpoch = leaderEpochs.getLeaderEpoch(reader.getPartition());
@@ -122,6 +146,7 @@ public final class LocalLog {
         endLookedUp = false;
         startLookupPending = false;
         startRefreshScheduled = false;
+        startAwaited = false;
         endLookupPending = false;
         refreshStartOffset();
     }
@@ -153,7 +178,7 @@ public final class LocalLog {
             if (offset > minTranslatedOffset) {
                 minTranslatedOffset = Long.MAX_VALUE;
                 listener.onInvalidation();
-            } else if (offset != previousOffset) {
+            } else if (offset != previousOffset || startAwaited) {
                 listener.onLookupComplete();
             }
         });
@@ -161,8 +186,7 @@ public final class LocalLog {
 
     /** Returns a translation at or above the log start, and invalidates it when the log start passes it. */
     public LocalPosition createPosition(long offset, LocalPosition.Kind kind) {
-        minTranslatedOffset = Math.min(minTranslatedOffset, Math.max(offset, startOffset));
-        if (offset >= startOffset) {
+        if (offset >= watchStartOffset(offset)) {
             return new LocalPosition(offset, kind);
         }
         return new LocalPosition(startOffset, kind == LocalPosition.Kind.EXACT ? LocalPosition.Kind.RAISED : kind);

@@ -15,6 +15,7 @@ import io.sitemirror.worker.offsetsync.log.TailProbe;
 import io.sitemirror.worker.offsetsync.log.UnmappedTail;
 import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.offsetsync.map.Segment;
 import io.sitemirror.worker.offsetsync.map.SyncVersion;
 import io.sitemirror.worker.offsetsync.search.CopySearch;
 import io.sitemirror.worker.offsetsync.search.GapSearch;
@@ -340,6 +341,10 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (result.isBeyondCopy()) {
             tailProbe.startPolling();
         }
+        if (passesEvictedGap(currentSearch, gaps, groupOffset)) {
+            return log.createPosition(
+                    Math.min(result.offset(), Math.max(0, groupOffset)), LocalPosition.Kind.BEFORE_GAP);
+        }
         if (groupOffset != -1 && OriginGap.findDivergence(position, gaps) == null) {
             result = GapSearch.limitAmbiguousTranslation(currentSearch, result, position, Math.max(0, groupOffset));
             if (result == null) {
@@ -376,6 +381,20 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             });
         }
         return groupOffset > checkedGroupOffset;
+    }
+
+    /** Returns whether a gap may start in retained records from {@code groupOffset} on whose segments the map has evicted. */
+    private boolean passesEvictedGap(CopySearch currentSearch, @Nullable List<OriginGap> gaps, long groupOffset) {
+        List<Segment> segments = currentSearch.map().segments();
+        return gaps != null
+                && groupOffset != -1
+                && currentSearch.map().hasEvictedSegments()
+                && Math.max(groupOffset, log.getStartOffset()) < segments.get(0).copyOffset()
+                && gaps.stream()
+                        .anyMatch(gap -> segments.stream()
+                                .noneMatch(segment -> segment.start()
+                                        .topicId()
+                                        .equals(gap.start().topicId())));
     }
 
     private static boolean endsWithEmptySegment(OffsetMap map) {

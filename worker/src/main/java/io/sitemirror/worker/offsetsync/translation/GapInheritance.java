@@ -50,7 +50,7 @@ final class GapInheritance {
     /** Adds to a commit in a copy what the group has read of the former incarnations that {@code map} lacks. */
     static ConvertedCommit addUncopiedTopics(ConvertedCommit commit, OffsetMap map, List<ConvertedCommit> previous) {
         Uuid topicId = commit.position().topicId();
-        if (hasNoGaps(topicId, previous)) {
+        if (map.hasEvictedSegments() || hasNoGaps(topicId, previous)) {
             return commit;
         }
         // A copy that is cut off has not heard of a later incarnation.

@@ -134,6 +134,12 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
         resultPending = true;
     }
 
+    final long findLogStartSince(long nanoTime) {
+        long offset = log.isLoaded() ? log.findStartSince(nanoTime) : LocalLog.PENDING;
+        resultPending |= offset == LocalLog.PENDING;
+        return offset;
+    }
+
     final void onMetadataUpdate() {
         boolean epochChanged = log.updateLeaderEpoch();
         epochCheck.onMetadataUpdate(epochChanged);

@@ -197,6 +197,18 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
+    public long findLogStartSince(TopicPartition partition, long nanoTime) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? LocalLog.PENDING : translator.findLogStartSince(nanoTime);
+    }
+
+    @Override
+    public long watchLogStart(TopicPartition partition, long offset) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? LocalLog.PENDING : translator.log.watchStartOffset(offset);
+    }
+
+    @Override
     public boolean hasDeletedRecords(TopicPartition partition) {
         PartitionTranslator translator = getTranslator(partition);
         return translator != null && translator.log.isLoaded() && translator.log.getStartOffset() > 0;

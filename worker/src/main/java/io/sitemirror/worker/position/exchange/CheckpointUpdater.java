@@ -49,6 +49,7 @@ public final class CheckpointUpdater {
         if (positions.isEmpty() || !state.getScope().includesPartition(partition)) {
             return true;
         }
+        positions.forEach(position -> position.watchLogStart(offsets, clock));
         if (state.getScope().isOrigin(partition)) {
             positions.forEach(this::adoptCheckpointOfRemovedSite);
             return true;

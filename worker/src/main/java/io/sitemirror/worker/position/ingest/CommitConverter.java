@@ -11,6 +11,7 @@ import io.sitemirror.worker.position.state.CommitApplier;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
+import io.sitemirror.worker.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,11 +34,18 @@ public final class CommitConverter {
     /** For those with several waiting commits, a time before the second. */
     private final Map<PositionState, Long> secondCommitNanos = new HashMap<>();
 
+    /** The lookup of the log start that follows a run's first commit, which has {@code committedOffset}. */
+    private record StartLookup(long requestNanos, long committedOffset) {}
+
+    private final Map<PositionState, StartLookup> startLookups = new HashMap<>();
+
     private final Seeder seeder;
     private final ShardState state;
     private final OffsetTranslator offsets;
+    private final Scheduler clock;
 
-    public CommitConverter(ShardState state, OffsetTranslator offsets) {
+    public CommitConverter(ShardState state, OffsetTranslator offsets, Scheduler clock) {
+        this.clock = clock;
         this.state = state;
         this.offsets = offsets;
         seeder = new Seeder(state, offsets);
@@ -51,13 +59,15 @@ public final class CommitConverter {
      */
     public void convertCommits(long sinceNanos, Consumer<GroupState> onSeeded) {
         for (PositionState position : state.positionsToConvert.drain()) {
+            long commitNanos = waitingSinceNanos.getOrDefault(position, sinceNanos);
             boolean waiting = position.group.included
                     && state.getScope().includesPartition(position.partition)
-                    && !tryConvert(position, position.getUnconvertedCommit());
+                    && !tryConvert(position, position.getUnconvertedCommit(), commitNanos);
             if (!waiting) {
                 waitingSinceNanos.remove(position);
                 secondCommitNanos.remove(position);
-            } else if (tryConvert(position, position.getEarlierUnconvertedCommit())) {
+                startLookups.remove(position);
+            } else if (tryConvert(position, position.getEarlierUnconvertedCommit(), commitNanos)) {
                 waitingSinceNanos.put(
                         position, Objects.requireNonNullElse(secondCommitNanos.remove(position), sinceNanos));
             } else {
@@ -77,6 +87,7 @@ public final class CommitConverter {
             Map.Entry<PositionState, Long> entry = entries.next();
             if (entry.getKey().getUnconvertedCommit() == null) {
                 secondCommitNanos.remove(entry.getKey());
+                startLookups.remove(entry.getKey());
                 entries.remove();
             } else {
                 oldestNanos = Math.min(oldestNanos, entry.getValue());
@@ -85,11 +96,12 @@ public final class CommitConverter {
         return oldestNanos;
     }
 
-    private boolean tryConvert(PositionState position, PositionState.@Nullable LocalCommit commit) {
+    private boolean tryConvert(PositionState position, PositionState.@Nullable LocalCommit commit, long sinceNanos) {
         if (commit == null) {
             return false;
         }
-        ConvertedCommit converted = state.confirmTopic(position, offsets) ? convertCommit(position, commit) : null;
+        ConvertedCommit converted =
+                state.confirmTopic(position, offsets) ? convertCommit(position, commit, sinceNanos) : null;
         if (converted == null) {
             state.suspendPosition(position);
             return false;
@@ -107,14 +119,16 @@ public final class CommitConverter {
             }
         }
         state.applyConversion(position, commit, converted);
+        position.watchLogStart(offsets, clock);
         return true;
     }
 
-    private @Nullable ConvertedCommit convertCommit(PositionState position, PositionState.LocalCommit commit) {
+    private @Nullable ConvertedCommit convertCommit(
+            PositionState position, PositionState.LocalCommit commit, long sinceNanos) {
         TopicPartition partition = position.partition;
         long offset = commit.offset();
         if (offset == 0 && commit.leaderEpoch() == LOG_START_EPOCH) {
-            return convertLogStart(position, commit);
+            return convertLogStart(position, commit, sinceNanos);
         }
         if (offset == CommitApplier.LOG_END_OFFSET) {
             LocalPosition logEnd = offsets.toLocal(
@@ -142,8 +156,11 @@ public final class CommitConverter {
                 () -> listPreviousCheckpoints(position).stream()
                         .map(Checkpoint::toConvertedCommit)
                         .toList());
+        boolean overtaken = position.passesUnreadDeletion(offset, sinceNanos);
         if (converted == null
-                || position.getCheckpoints().stream().noneMatch(other -> RaisedStartGaps.mayCauseGap(other, own))) {
+                || (!overtaken
+                        && position.getCheckpoints().stream()
+                                .noneMatch(other -> RaisedStartGaps.mayCauseGap(other, own)))) {
             return converted;
         }
         List<Checkpoint> previous = listPreviousCheckpoints(position);
@@ -162,7 +179,39 @@ public final class CommitConverter {
                 && !(own.version().kind() == CheckpointVersion.Kind.SEED
                         && own.version().passive()
                         && !position.isSeedRemoteOnly());
-        return new RaisedStartGaps(offsets, partition, previous, hasRunHere ? own : null).addGaps(converted, offset);
+        RaisedStartGaps gaps = new RaisedStartGaps(offsets, partition, previous);
+        List<OriginPosition> starts = gaps.findStarts(converted, hasRunHere && !overtaken ? own : null);
+        return addRaisedStartGaps(position, gaps, converted, offset, starts);
+    }
+
+    /** Looks up the log start if the known one shows no gap after {@code starts}, because it can be 5 s old. */
+    private @Nullable ConvertedCommit addRaisedStartGaps(
+            PositionState position,
+            RaisedStartGaps gaps,
+            ConvertedCommit commit,
+            long offset,
+            List<OriginPosition> starts) {
+        ConvertedCommit result = gaps.addGaps(commit, offset, starts);
+        if (result == null || starts.isEmpty()) {
+            return result;
+        }
+        ConvertedCommit inherited = gaps.addGaps(commit, offset, List.of());
+        if (!startLookups.containsKey(position) && !result.equals(inherited)) {
+            return result;
+        }
+        StartLookup lookup = startLookups.computeIfAbsent(
+                position,
+                unused -> new StartLookup(
+                        clock.getNanoTime(),
+                        position.getEarlierUnconvertedCommit() == null
+                                ? offset
+                                : position.getEarlierUnconvertedCommit().offset()));
+        long logStartOffset = offsets.findLogStartSince(position.partition, lookup.requestNanos());
+        if (logStartOffset < 0) {
+            return null;
+        }
+        // An application such as Kafka Streams deletes the records below each commit directly after it.
+        return logStartOffset < lookup.committedOffset() ? result : inherited;
     }
 
     /** Such a reset passes the unread records on purpose. */
@@ -185,7 +234,8 @@ public final class CommitConverter {
         return position.getHistory().hasLeaderEpoch()
                 || (seeded ? position.group.positions.values().stream() : Stream.of(position))
                         .flatMap(other -> other.getVersions().stream())
-                        .anyMatch(version -> version.details().patterns() != null);
+                        .anyMatch(version -> version.details().patterns() != null
+                                || version.details().assignedWithEpoch());
     }
 
     /** Returns the checkpoints that were current before the unconverted commit, except seeds in the current topic. */
@@ -206,7 +256,8 @@ public final class CommitConverter {
     }
 
     /** While the log start is unknown, offset 0 is converted, which passes no record either. */
-    private @Nullable ConvertedCommit convertLogStart(PositionState position, PositionState.LocalCommit commit) {
+    private @Nullable ConvertedCommit convertLogStart(
+            PositionState position, PositionState.LocalCommit commit, long sinceNanos) {
         long offset = Math.max(0, offsets.findLogStart(position.partition));
         if (position.getCommittedOffset() == 0 && commit.equals(position.getUnconvertedCommit()) && offset > 0) {
             state.setCommittedOffset(position, offset, commit.metadata(), false);
@@ -218,7 +269,8 @@ public final class CommitConverter {
                         offset,
                         OriginPosition.UNKNOWN_EPOCH,
                         commit.metadata(),
-                        commit.timestampMs()));
+                        commit.timestampMs()),
+                sinceNanos);
     }
 
     private Uuid getOriginId(TopicPartition partition) {

@@ -12,19 +12,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds to a commit the unread records that the local log had deleted when the group moved here. Other sites may hold them.
+ * Adds to a commit the unread records that the local log had deleted before the group could read them. Other sites may hold them.
  *
  * @param previous the checkpoints that were current before the commit
- * @param own the local one among them
  */
-record RaisedStartGaps(
-        OffsetTranslator offsets,
-        TopicPartition partition,
-        List<Checkpoint> previous,
-        @Nullable Checkpoint own) {
+public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition, List<Checkpoint> previous) {
     private static final long PENDING = -1;
 
     /** Returns false if {@code checkpoint} cannot cause a gap in the commit that follows {@code own}. */
@@ -38,20 +34,23 @@ record RaisedStartGaps(
                 || isStartOfRun(checkpoint, sameLineage ? own : null);
     }
 
-    /** Returns {@code commit}, which is that of the local {@code offset}, with its gaps; or null while a lookup is pending. */
+    /**
+     * Returns {@code commit}, which is that of the local {@code offset}, with its gaps; or null while a lookup is pending.
+     *
+     * @param starts the positions after which deleted records count as unread
+     */
     @Nullable
-    ConvertedCommit addGaps(ConvertedCommit commit, long offset) {
+    public ConvertedCommit addGaps(ConvertedCommit commit, long offset, List<OriginPosition> starts) {
         List<OriginGap> candidates = new ArrayList<>();
         for (Checkpoint checkpoint : previous) {
             candidates.addAll(getGaps(checkpoint.toConvertedCommit()));
-            OriginPosition start = checkpoint.position();
-            if (isStartOfRun(checkpoint, own) && new OriginGap(start, commit.position()).isRetentionLoss()) {
-                long endOffset = findRaisedOriginOffset(start, offset);
-                if (endOffset == PENDING) {
-                    return null;
-                }
-                candidates.add(createLoss(start, endOffset));
+        }
+        for (OriginPosition start : starts) {
+            long endOffset = findRaisedOriginOffset(start, commit, offset);
+            if (endOffset == PENDING) {
+                return null;
             }
+            candidates.add(createLoss(start, endOffset));
         }
         ConvertedCommit result = commit;
         for (OriginGap candidate : candidates) {
@@ -71,20 +70,47 @@ record RaisedStartGaps(
                 }
             }
         }
-        return result;
+        return result.equals(commit) ? commit : result.mergeOldestLosses().withStaleEpoch(commit.staleEpoch());
+    }
+
+    /**
+     * Returns the positions from which the consumer of {@code commit} may have started, if it does not continue {@code own}.
+     * One in a former incarnation is followed by the start of each later one.
+     */
+    public List<OriginPosition> findStarts(ConvertedCommit commit, @Nullable Checkpoint own) {
+        List<OriginPosition> starts = new ArrayList<>();
+        previous.stream()
+                .filter(checkpoint -> isStartOfRun(checkpoint, own))
+                .forEach(checkpoint -> starts.add(checkpoint.position()));
+        for (OriginGap gap : getGaps(commit)) {
+            Uuid formerId = gap.start().topicId();
+            if (!formerId.equals(gap.end().topicId())
+                    && starts.stream().anyMatch(start -> start.topicId().equals(formerId))) {
+                starts.add(gap.end());
+            }
+        }
+        starts.removeIf(start -> Objects.requireNonNullElse(commit.findReadEnd(start.topicId()), start)
+                        .offset()
+                <= start.offset());
+        return starts;
     }
 
     /** Between two local commits, a consumer may have read the deleted records. */
     private static boolean isStartOfRun(Checkpoint checkpoint, @Nullable Checkpoint own) {
         CommitDetails details = checkpoint.version().details();
-        return (own == null || !own.isAtOrAfter(checkpoint))
+        return (own == null
+                        || (!own.isAtOrAfter(checkpoint)
+                                && own.toConvertedCommit()
+                                                .findTopicEnd(
+                                                        checkpoint.position().topicId())
+                                        == null))
                 && checkpoint.version().kind() != CheckpointVersion.Kind.RETIRED
                 && details.exact()
                 && !details.foreign();
     }
 
     /** Returns the origin offset at which the local log continues from {@code start}, or {@link #PENDING}. */
-    private long findRaisedOriginOffset(OriginPosition start, long committedOffset) {
+    private long findRaisedOriginOffset(OriginPosition start, ConvertedCommit commit, long committedOffset) {
         LocalPosition local = offsets.toLocal(partition, start);
         if (local == null || local.kind() != LocalPosition.Kind.RAISED) {
             return local == null ? PENDING : start.offset();
@@ -93,9 +119,14 @@ record RaisedStartGaps(
         OriginPosition before = offsets.toOrigin(partition, local.offset(), OriginPosition.UNKNOWN_EPOCH);
         OriginPosition after = offsets.toOrigin(
                 partition, Math.min(committedOffset, local.offset() + 1), OriginPosition.UNKNOWN_EPOCH);
-        return before == null || after == null
-                ? PENDING
-                : Math.min(after.offset(), Math.max(before.offset(), after.offset() - 1));
+        if (before == null || after == null) {
+            return PENDING;
+        }
+        if (!after.topicId().equals(start.topicId())) {
+            return Objects.requireNonNull(commit.findReadEnd(start.topicId())).offset();
+        }
+        long minOffset = before.topicId().equals(start.topicId()) ? before.offset() : 0;
+        return Math.min(after.offset(), Math.max(minOffset, after.offset() - 1));
     }
 
     /** Returns the part of {@code gap} that the group has read at no site, or null if that is no retention loss. */

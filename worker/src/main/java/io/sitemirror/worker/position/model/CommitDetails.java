@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastCommitTimeMs when the group last committed at the site, or 0. Only a run that has ended has it.
  *     It orders no offsets
  * @param ambiguousRewind whether the site's last rewind may have been a late or compacted commit of no rewind
+ * @param assignedWithEpoch whether the consumer uses {@code assign()} and commits leader epochs
  */
 public record CommitDetails(
         @Nullable List<String> patterns,
@@ -31,11 +32,12 @@ public record CommitDetails(
         boolean statefulStreams,
         boolean topicDeleted,
         long lastCommitTimeMs,
-        boolean ambiguousRewind) {
+        boolean ambiguousRewind,
+        boolean assignedWithEpoch) {
     public static final CommitDetails UNKNOWN = new CommitDetails(null, true, null);
 
     public CommitDetails(@Nullable List<String> patterns, boolean exact, @Nullable List<OriginGap> gaps) {
-        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, false, false, 0, false);
+        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, false, false, 0, false, false);
     }
 
     public CommitDetails withConversion(ConvertedCommit converted) {
@@ -48,26 +50,80 @@ public record CommitDetails(
                 statefulStreams,
                 false,
                 0,
-                ambiguousRewind);
+                ambiguousRewind,
+                assignedWithEpoch);
     }
 
     public CommitDetails withCommitFacts(@Nullable List<String> newPatterns, boolean isForeign, boolean isStateful) {
         return new CommitDetails(
-                newPatterns, exact, gaps, staleEpoch, isForeign, isStateful, false, 0, ambiguousRewind);
+                newPatterns,
+                exact,
+                gaps,
+                staleEpoch,
+                isForeign,
+                isStateful,
+                false,
+                0,
+                ambiguousRewind,
+                assignedWithEpoch);
     }
 
     public CommitDetails withDeletedTopic() {
-        return new CommitDetails(patterns, exact, gaps, staleEpoch, foreign, statefulStreams, true, 0, ambiguousRewind);
+        return new CommitDetails(
+                patterns,
+                exact,
+                gaps,
+                staleEpoch,
+                foreign,
+                statefulStreams,
+                true,
+                0,
+                ambiguousRewind,
+                assignedWithEpoch);
     }
 
     public CommitDetails withLastCommitTime(long timeMs) {
         return new CommitDetails(
-                patterns, exact, gaps, staleEpoch, foreign, statefulStreams, topicDeleted, timeMs, ambiguousRewind);
+                patterns,
+                exact,
+                gaps,
+                staleEpoch,
+                foreign,
+                statefulStreams,
+                topicDeleted,
+                timeMs,
+                ambiguousRewind,
+                assignedWithEpoch);
     }
 
     public CommitDetails withAmbiguousRewind() {
         return new CommitDetails(
-                patterns, exact, gaps, staleEpoch, foreign, statefulStreams, topicDeleted, lastCommitTimeMs, true);
+                patterns,
+                exact,
+                gaps,
+                staleEpoch,
+                foreign,
+                statefulStreams,
+                topicDeleted,
+                lastCommitTimeMs,
+                true,
+                assignedWithEpoch);
+    }
+
+    public CommitDetails withAssignedEpoch(boolean hasEpoch) {
+        return hasEpoch == assignedWithEpoch
+                ? this
+                : new CommitDetails(
+                        patterns,
+                        exact,
+                        gaps,
+                        staleEpoch,
+                        foreign,
+                        statefulStreams,
+                        topicDeleted,
+                        lastCommitTimeMs,
+                        ambiguousRewind,
+                        hasEpoch);
     }
 
     static CommitDetails fromProto(CheckpointGeneration message) {
@@ -84,12 +140,14 @@ public record CommitDetails(
                 message.getStatefulStreams(),
                 message.getTopicDeleted(),
                 message.getLastCommitTimeMs(),
-                message.getAmbiguousRewind());
+                message.getAmbiguousRewind(),
+                message.getAssignedWithEpoch());
     }
 
     void writeTo(CheckpointGeneration.Builder message) {
         message.setStatefulStreams(statefulStreams)
                 .setTopicDeleted(topicDeleted)
+                .setAssignedWithEpoch(assignedWithEpoch)
                 .setAmbiguousRewind(ambiguousRewind);
         message.setInexact(!exact).setForeign(foreign).setLastCommitTimeMs(lastCommitTimeMs);
         if (staleEpoch >= 0) {

@@ -115,7 +115,8 @@ public final class CommitApplier {
                 : Objects.requireNonNullElse(own, version).details().patterns();
         boolean stateful = isStatefulApplication(position, commit);
         version = state.internVersion(
-                version.withDetails(details.withCommitFacts(patterns, foreign && resemblesReset, stateful)));
+                version.withDetails(details.withCommitFacts(patterns, foreign && resemblesReset, stateful)
+                        .withAssignedEpoch(patterns == null && history.hasLeaderEpoch())));
         if (position.getUnclamped() != null) {
             position.setClampedEndOffset(position.getUnclamped().offset());
         }

@@ -9,7 +9,7 @@ import io.sitemirror.worker.proto.StoredPositionBlock;
  */
 public final class CommitHistory {
     /** Exceeds the default auto-commit interval of 5 s, and leaves time to translate within 10 s after a move. */
-    private static final long ACTIVITY_TIMEOUT_MS = 7_000;
+    static final long ACTIVITY_TIMEOUT_MS = 7_000;
 
     private static final long MIN_SLOW_INTERVAL_MS = 6_000;
     private static final long MAX_SLOW_INTERVAL_MS = 3_600_000;

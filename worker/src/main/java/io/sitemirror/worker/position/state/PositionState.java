@@ -9,9 +9,11 @@ import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.proto.StoredPositionBlock;
+import io.sitemirror.worker.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,9 @@ public final class PositionState {
     /** An application's commit in local coordinates, which becomes this site's checkpoint once it is converted. */
     public record LocalCommit(
             CheckpointVersion version, long offset, int leaderEpoch, String metadata, long timestampMs) {}
+
+    /** A log start that was seen above the local commit. A commit after {@code unreadNanos} has not read the records between. */
+    private record Deletion(long logStartOffset, long unreadNanos) {}
 
     /** A node of the list of checkpoints, which has at most one per site, including the local one. */
     private static final class SiteCell extends CheckpointCell {
@@ -129,6 +134,8 @@ public final class PositionState {
     private @Nullable Long topicCheckNanos;
 
     private @Nullable Overlap overlap;
+
+    private @Nullable Deletion deletion;
 
     /** How many versions that a successor could not derive from the log are not stored yet. They delay the export. */
     private int unstoredVersionCount;
@@ -378,6 +385,29 @@ public final class PositionState {
 
     public boolean hasOwnCommit() {
         return committedOffset != NO_OFFSET && !imported;
+    }
+
+    /** Compares a converted local commit with the log start. Its partition is invalidated when that must be repeated. */
+    public void watchLogStart(OffsetTranslator offsets, Scheduler clock) {
+        if (!group.included || !hasOwnCommit() || unconvertedCommit != null) {
+            return;
+        }
+        long logStartOffset = offsets.watchLogStart(partition, committedOffset);
+        if (deletion != null && committedOffset < deletion.logStartOffset()) {
+            return;
+        }
+        // A running consumer may have read the deleted records, and be about to commit.
+        long delayNanos = hasConsumer(clock.getCurrentTimeMillis())
+                ? TimeUnit.MILLISECONDS.toNanos(CommitHistory.ACTIVITY_TIMEOUT_MS)
+                : 0;
+        deletion = committedOffset < logStartOffset
+                ? new Deletion(logStartOffset, clock.getNanoTime() + delayNanos)
+                : null;
+    }
+
+    /** Returns whether a commit of {@code offset}, made after {@code sinceNanos}, passes records that were deleted unread. */
+    public boolean passesUnreadDeletion(long offset, long sinceNanos) {
+        return deletion != null && offset >= deletion.logStartOffset() && sinceNanos >= deletion.unreadNanos();
     }
 
     /** Returns whether the last commit is a rewind if a record filter has stored a seek. */

@@ -1,0 +1,11 @@
+# A raised start after a topic's recreation made all sites skip
+
+**Found by** an independent test of the core.
+
+**Symptom.** A group had stopped in a topic's former incarnation. It started at a site that had deleted the rest of that and the start of the new one, and the other sites passed 11 unread records.
+
+**Cause.** `RaisedStartGaps` compared only offsets of one topic ID.
+
+**Fix.** It adds a loss for each incarnation between the group's checkpoint and its commit. A commit's gaps now also show how far it has read a former incarnation.
+
+**Test.** `OriginCommitGapTest.raisedStartInAFormerTopicHasALossInEachIncarnation`.
