@@ -92,12 +92,9 @@ final class PartitionHistory {
 
     /** Records that a consumer starts at {@code position}, which is the log start at {@code site}. */
     void addStartAtLogStart(String site, int position) {
-        // An offset that no site has committed is a seed.
-        if (hasCommitOutside(site) || !hasCommitAt(site)) {
-            passedRecords
-                    .computeIfAbsent(site, unused -> new BitSet())
-                    .set(Math.min(getLowerBound(site), position), position);
-        }
+        passedRecords
+                .computeIfAbsent(site, unused -> new BitSet())
+                .set(Math.min(getLowerBound(site), position), position);
     }
 
     /** Records that a consumer starts in a log that begins at {@code startIndex}, and so cannot read passed records before it. */

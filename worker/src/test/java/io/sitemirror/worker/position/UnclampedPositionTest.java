@@ -144,6 +144,41 @@ class UnclampedPositionTest extends PositionScenario {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clampedPositionDoesNotFollowTheRecordsOfARestoredOrigin(boolean restartsWorkers) {
+        commitAndWait(north, 100);
+        mesh.advanceSeconds(12);
+        SimulatedLog stateLog = north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        long stateEndOffset = stateLog.getEndOffset();
+        long commitsEndOffset =
+                north.coordinator.getLog(GroupRecord.TOPIC, GROUP).getEndOffset();
+        harbor.setEndOffset(ORIGIN, 200);
+        commitAndWait(north, 500);
+        assertThat(readClampedPosition()).isNotNull();
+
+        north.stopSite();
+        north.coordinator.truncateLog(GROUP, commitsEndOffset);
+        stateLog.truncate(stateEndOffset);
+        north.commitPosition(GROUP, ORIGIN, 110);
+        north.restoreWorkers();
+        mesh.advanceSeconds(15);
+        if (restartsWorkers) {
+            mesh.isolateSite(north);
+            harbor.killWorkers();
+            harbor.restoreWorkers();
+        }
+        harbor.setEndOffset(ORIGIN, 700);
+        mesh.advanceSeconds(15);
+
+        assertPositions(110, 500, 200);
+        assertThat(readClampedPosition()).isNull();
+
+        mesh.restoreAll();
+        commitAndWait(north, 650);
+        assertPositions(650, 650, 650);
+    }
+
     @Test
     void commitOfTheUnchangedOffsetEndsTheClampedPosition() {
         harbor.setEndOffset(ORIGIN, 200);

@@ -108,11 +108,22 @@ final class TranslationSelector {
 
     @Nullable
     LocalPosition findLocalPosition(PositionState position, Checkpoint checkpoint) {
-        return offsets.toLocal(
+        LocalPosition local = offsets.toLocal(
                 position.partition,
                 checkpoint.position(),
                 findUnreadGaps(position, checkpoint),
                 getGroupOffset(position, checkpoint));
+        long reachedOffset = position.getReachedOffset();
+        if (local == null
+                || reachedOffset < 0
+                || !position.isOriginCommitLost()
+                || !state.recovery.isOriginCheckpoint(position, checkpoint)
+                || (local.offset() <= reachedOffset && !local.isBeyondCopy())) {
+            return local;
+        }
+        // A restored origin writes other records at the lost offsets, possibly in the same leader epoch.
+        long retainedOffset = Math.max(reachedOffset, offsets.watchLogStart(position.partition, reachedOffset));
+        return new LocalPosition(Math.min(local.offset(), retainedOffset), LocalPosition.Kind.DIVERGED);
     }
 
     /** A first commit does not show the reset policy, so only {@code groups.latest} lets it pass records that the origin lost. */

@@ -193,6 +193,14 @@ public final class CheckpointRecovery {
     /** Returns {@code received} with what its site has lost, and queues that for the return. */
     Checkpoint recoverRemoteCheckpoint(PositionState position, Checkpoint received, @Nullable Checkpoint previous) {
         Checkpoint recovered = received.recoverFrom(previous);
+        boolean lost = !recovered.position().equals(received.position());
+        if (lost != position.isOriginCommitLost() && isOriginCheckpoint(position, received)) {
+            position.setOriginCommitLost(lost);
+            if (lost) {
+                state.setUnclamped(position, null);
+            }
+            state.requireStore(position);
+        }
         if (!recovered.equals(received)) {
             outdatedSites.put(position, received.getSite());
             state.positionsToExport.add(position);
@@ -200,6 +208,14 @@ public final class CheckpointRecovery {
             outdatedSites.remove(position, received.getSite());
         }
         return recovered;
+    }
+
+    /** Returns whether the origin of the position's topic made {@code checkpoint}, in the current incarnation. */
+    public boolean isOriginCheckpoint(PositionState position, Checkpoint checkpoint) {
+        MirrorScope.Topic topic = state.getScope().topics().get(position.partition.topic());
+        return topic != null
+                && topic.originSite().equals(checkpoint.getSite())
+                && topic.originId().equals(checkpoint.position().topicId());
     }
 
     /** Merges the returned checkpoint that waited for a commit which has now been converted or replaced. */

@@ -101,6 +101,9 @@ public final class PositionState {
     /** The timestamp of the last translation's record, or 0. */
     private long translationTimestampMs;
 
+    /** Whether the topic's origin has lost the commit of its checkpoint here, and so possibly the records before it. */
+    private boolean originCommitLost;
+
     // The remaining fields are not stored.
 
     /** Whether the removed offset was a translation that was too young to expire. */
@@ -480,6 +483,14 @@ public final class PositionState {
         translationExact = exact;
     }
 
+    public boolean isOriginCommitLost() {
+        return originCommitLost;
+    }
+
+    void setOriginCommitLost(boolean lost) {
+        originCommitLost = lost;
+    }
+
     public void setSeedTranslated(boolean translated) {
         seedTranslated = translated;
     }
@@ -507,6 +518,7 @@ public final class PositionState {
                 .setRemovalPending(removalPending)
                 .setSeedDue(seedDue)
                 .setSeedTranslated(seedTranslated)
+                .setOriginCommitLost(originCommitLost)
                 .setTranslationTimestampMs(imported ? translationTimestampMs : 0)
                 .setSeedPresumed(seedPresumed)
                 .setSeedRemoteOnly(seedRemoteOnly)
@@ -537,6 +549,7 @@ public final class PositionState {
         seedDue = stored.getSeedDue();
         seedRemoteOnly = stored.getSeedRemoteOnly();
         seedTranslated = stored.getSeedTranslated();
+        originCommitLost = stored.getOriginCommitLost();
         translationTimestampMs = stored.getTranslationTimestampMs();
         seedPresumed = stored.getSeedPresumed();
         group.setLastActiveSite(stored.getLastActiveSite());
