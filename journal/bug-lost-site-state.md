@@ -49,5 +49,6 @@ Each test is in `StateLossTest`, and failed before. The seeds are those of fbf51
 |---|---|---|
 | A consumer commits at a restored site before the return, and a lost rewind was below it | The rewind is lost | A site has one checkpoint, so its commit replaces the last copies of its own rewind |
 | A site's commits are compacted too, and the group has moved on | A false conflict | The remaining commit equals an independent start. Taking it for an advance or a rewind would make such a consumer skip. |
+| A group runs on a rewind's translation that its source has since passed (seed 58640) | All sites return to the source's commit | No checkpoint identifies the translation, and a later rewind looks the same |
 | A restored origin's lost commit has a later leader epoch than its restored one | The group repeats what it had left unread at the backup | The restored log reuses that epoch for other records |
 | A rewind to exactly the site's last translation, if no other site knew of the commit that followed it | The rewind is lost | All logs are the same as if the group had started on that rewind, and clocks of different sites are not comparable |

@@ -165,14 +165,34 @@ The other exemptions were removed one at a time, for 1,000 seeds. These failed i
 
 Those with 0 stay, because their bugs are open or their result is documented.
 
+## The failures of fbf51744
+
+176 of 100,000 seeds failed. They were classified by the position's state at the violation, and samples of each class were traced.
+
+| Oracle | Causes |
+|---|---|
+| `REWIND_KEPT`, 2 | [A lost state](bug-lost-site-state.md); [a takeover without a state partition](bug-rewind-waits-for-state-partition.md) |
+| `MEMBERS_KEEP_OFFSETS`, 11 | [A coordinator's failover](bug-live-member-replaced.md) |
+| `BOUNDED_REPEATS`, 62, and `REPORTED_AGE`, 91 | Mostly [stale leader epochs](bug-stale-epoch-after-restart.md), [stalled copies](bug-age-of-position-below-stalled-copy-end.md) and gaps after retention. In nine, the oracle was wrong: it demanded a skip after a second move between sites that had both deleted the records. Others are [takeovers](bug-rare-position-histories.md), or starts at `latest` on a raised seed. |
+| `FAILOVER_COMPLETES`, 26 | 13 [conflicts](bug-ambiguous-histories.md), 7 [patterns that had not seen an origin](bug-exact-move-refused.md), 6 [markers](bug-markers-after-replay-at-origin.md) |
+| `STATE_ISOLATION`, 32 | 29 [waited for the store](bug-rewind-waits-for-state-partition.md); 3 were not traced |
+
+These exemptions were then removed or narrowed. That exposed a false rewind of members, and a replay that returned to its start after a state loss.
+
+- A first commit is no possible rewind, and a member's backward commit is one only if it found no offset.
+- Only an `assign()` consumer's commit over an unread translation counts as a seek or permits a conflict.
+- Consecutive reassignments do not suspend P5, and a stalled clamped partition relabels no miss.
+- Translations are due 5 s after the last member has left, instead of 10 s.
+- The age is judged directly after a takeover, and with any problem but a conflict.
+
 ## What the oracles excuse
 
 - A commit that replaces a translation which its `assign()` consumer never read counts as a seek, and may cause a conflict.
 - Members count as active until their session expires.
 - A start within 10 s of a partition's creation may skip. So may a restart, at a site where the group has run, in a partition
   that is as old as the group's first commit and has no commit.
-- P5 is suspended while a site loses requests or markers or has no worker, and for reassignments less than 5 s apart.
-- A reported age must hold for a consumer that starts 1 s later, and is not judged for 5 s after a change of workers.
+- P5 is suspended while a site loses requests or markers or has no worker.
+- A reported age must hold for a consumer that starts 1 s later, and is not judged in a conflict or until the workers have applied their assignment.
 - Losing the state topic's tail may cause a conflict if the site's commits were compacted too. Deleting a copy may lose its last commits.
 
 Not simulated: a rebuilt origin, unclean elections, compacted data topics, a consumer that runs while its copy is deleted,

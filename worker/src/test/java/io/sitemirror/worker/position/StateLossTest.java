@@ -466,6 +466,22 @@ class StateLossTest extends CommitScenario {
     }
 
     @Test
+    void progressOnAnOutdatedTranslationOfARewindSurvivesTheLossOfTheState() {
+        commitAndWait(north, 20);
+        east.killWorkers();
+        commitAndWait(north, 30);
+        commitAndWait(east, 800);
+
+        deleteState(east, false);
+        mesh.advanceSeconds(15);
+
+        KnownBug.expectFailure(
+                "lost-site-state",
+                "but was: 30L",
+                () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(800));
+    }
+
+    @Test
     void compactedCommitOfAFormerSiteIsNoConflictAfterTheLossOfTheState() {
         east.killWorkers();
         east.commitPosition(GROUP, ORIGIN, 140);
