@@ -6,7 +6,7 @@
 
 **Cause.** These records have no origin header, omit markers and aborted records, and may be duplicated. No local data says which origin offset one of them had.
 
-**Why it stays.** Counting back from the end of the prefix would skip records wherever MirrorMaker 2 wrote duplicates after the position, so no exact answer exists.
-MirrorMaker 2's own offset syncs would give a closer lower bound. Reading them was not attempted.
+**Failed attempt.** Counting back from the end of the prefix passed the test below, but skipped two records in `positionInAPrefixWithDuplicatesSkipsNoRecord`. Both tests have the same prefix in the catalog.
+MirrorMaker 2's own offset syncs would give a closer lower bound. So would the first local offset with the timestamp of the origin's record. Neither was attempted.
 
 **Test.** `AdoptedPrefixTranslationTest.positionInThePrefixRepeatsNoRecord`, expected to fail.

@@ -29,14 +29,15 @@ records that it had read and not committed. A move then repeats what the group h
 After a clean election, a clamped position waits for the copy's next record.
 The reported age omits that wait, which is a regression: seed 111 of `PositionSimulationTest` violates `REPORTED_AGE`, and passes without `CopyEndValidation`. The fix stays, because a skip is worse.
 
+The interceptor dropped such a tail as processed. A position that waits for the copy is therefore no longer published; see `StalledCopyAgeTest`. A group that moves in that time repeats the backlog.
+
 ## Open
 
 | Case | Why it stays |
 |---|---|
 | The group has no offset at the target, or only a seed | It looks like a group that started after the loss. Only the first rejected option distinguishes them. |
-| The copy is cut off, and the consumer uses the interceptor | The position is clamped, so the interceptor drops the tail as processed. Publishing no clamped position would make it repeat the backlog after each clean election. |
 | Records that were in flight advance the copy after the worker has seen the new epoch, and the link then fails | The syncs do not say when the origin validated a fetch. Not attempted. |
 | The tail was written after the last sample and replaced before the commit | No fix is possible: a client that keeps its first leader epoch leaves the same log, samples and commit. |
 
 Three cases of `OpenTranslationBugTest` show the first and the last, and are expected to fail.
-So are `interceptorAtACopyThatIsCutOffDeliversTheLostTail` and `lostRecordsThatWereInFlightDoNotValidateTheCopyEnd` in `UnreportedLostTailTest`, for the other two.
+So is `lostRecordsThatWereInFlightDoNotValidateTheCopyEnd` in `UnreportedLostTailTest`.

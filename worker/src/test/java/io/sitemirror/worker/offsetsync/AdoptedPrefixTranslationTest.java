@@ -74,6 +74,12 @@ class AdoptedPrefixTranslationTest {
                 () -> assertThat(toLocal(99).offset()).as("translated offset").isEqualTo(9));
     }
 
+    /** After a restart of MirrorMaker 2, the same prefix holds the origin offsets 92 to 99, and then 98 and 99 again. */
+    @Test
+    void positionInAPrefixWithDuplicatesSkipsNoRecord() {
+        assertThat(toLocal(97).offset()).isLessThanOrEqualTo(5);
+    }
+
     @Test
     void positionFromTheEndOfThePrefixIsExact() {
         assertThat(toLocal(100)).isEqualTo(new LocalPosition(11, Kind.EXACT));
