@@ -17,6 +17,7 @@ final class SyncWriter {
     private static final String PROBLEM_KIND = "offset_syncs_unwritable";
     private static final Duration REWRITE_DELAY = Duration.ofMillis(250);
     private static final Duration PROBLEM_DELAY = Duration.ofSeconds(10);
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(5);
     /** Keeps a batch of entries with the maximum number of ranges below {@code max.message.bytes}. */
     private static final int MAX_BATCH_ENTRY_COUNT = 500;
     /** All batches share one key, so compaction removes them. */
@@ -28,6 +29,7 @@ final class SyncWriter {
     private final ProblemRegistry problems;
     private Map<CopyId, OffsetMap> rewrites = new LinkedHashMap<>();
     private @Nullable Long firstFailureNanos;
+    private boolean probeScheduled;
 
     SyncWriter(Scheduler scheduler, SyncTopic topic, TopicPartition partition, ProblemRegistry problems) {
         this.partition = partition;
@@ -93,6 +95,19 @@ final class SyncWriter {
                 }));
     }
 
+    /** Only a successful write ends the problem, and this worker may have nothing more to write to the partition. */
+    private void scheduleProbe() {
+        if (!probeScheduled && partition.topic().equals(SyncTopic.NAME)) {
+            probeScheduled = true;
+            scheduler.schedule(PROBE_INTERVAL, () -> {
+                probeScheduled = false;
+                if (firstFailureNanos != null) {
+                    append(BATCH_KEY, SyncCodec.encodeBatch(List.of()), () -> {});
+                }
+            });
+        }
+    }
+
     private void updateProblem(@Nullable Exception error) {
         if (firstFailureNanos == null) {
             firstFailureNanos = error == null ? null : scheduler.getNanoTime();
@@ -106,6 +121,7 @@ final class SyncWriter {
                     "Writes fail with " + error.getClass().getSimpleName()
                             + ", so translations read the headers of copies.",
                     "Check the topic's in-sync replicas and the worker's Write permission on it.");
+            scheduleProbe();
         }
     }
 }
