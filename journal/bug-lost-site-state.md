@@ -39,6 +39,7 @@ Each test is in `StateLossTest`, and failed before. The seeds are those of fbf51
 | A reset after the first import, on a translation whose source was not found, was a false conflict (75196) | It is related to all runs, like one before the import | `resetIsNoConflictWhileTheFirstTranslationAfterTheLossOfTheStateIsPending` |
 | After any takeover, a stored checkpoint that retention had passed lowered a later translation to the log start (58847, 91031) | A raised result of an outdated checkpoint is ignored like an exact one | `takeoverDoesNotLowerATranslationToTheLogStartThatHasPassedItsStoredCheckpoint` |
 | A state that had a rewind, but not its translation, returned the replay to its start until the first import (10882) | That translation waits for the first import, or until a site has been silent for 6 s | `replayIsNeverLoweredToItsStoredStart` |
+| The same, if a former site's rewind arrived before the checkpoint that continued it | The same, if the checkpoint is passive | `formerSitesRewindLowersNoTranslationBeforeTheFirstImport` |
 | A restored origin kept its own offset, and repeated what the group had left unread at the backup | It takes the returned position if that has the leader epoch of a commit from before the restart. The backup had begun that epoch, so the restart has ended it, and it is not reused. | `restoredOriginRegainsItsLaterCommit` |
 
 ## What remains

@@ -12,3 +12,6 @@ Partly open. **Found by** seeds 1,000 to 12,999 of the position simulation, in w
 
 No fix of seed 3454 was built. Storing such checkpoints every 0.5 s would multiply the snapshots by 20 during mass moves, which already miss P5.
 `OpenTakeoverBugsTest.ageCoversADeferredCheckpointThatATakeoverHasLost` is expected to fail.
+
+One seed of 5,000 had too low an age after the oracle had lost its exemption for takeovers. A position was pending across a takeover, and the shard restarted several times.
+From reading, its age then continues from the last restart instead of the stored value. That has neither a fix nor a scripted test.

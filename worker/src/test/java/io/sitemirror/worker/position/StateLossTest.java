@@ -371,6 +371,20 @@ class StateLossTest extends CommitScenario {
         assertPositions(90, 90, 90);
     }
 
+    /** North's checkpoint arrives first, and is that of the rewind from which East has continued. */
+    @Test
+    void formerSitesRewindLowersNoTranslationBeforeTheFirstImport() {
+        commitAndWait(north, 20);
+        commitAndWait(east, 900);
+        mesh.advanceSeconds(10);
+
+        mesh.cutLink(east, harbor);
+        deleteState(harbor, false);
+        mesh.advanceSeconds(4);
+
+        assertPositions(900, 900, 900);
+    }
+
     @Test
     void restoredOriginRegainsItsLaterCommit() {
         Backup backup = commitAndBackUp(north, 200);

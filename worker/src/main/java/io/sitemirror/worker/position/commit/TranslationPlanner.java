@@ -350,7 +350,8 @@ public final class TranslationPlanner {
                 // The committed offset is above the log start.
                 summary.setState(position, TranslationState.EXACT, source, merge);
             }
-        } else if ((!position.isStored() && !storeStalled) || (advance < 0 && state.recovery.awaitsImport(position))) {
+        } else if ((!position.isStored() && !storeStalled)
+                || (advance < 0 && state.recovery.awaitsImport(position, write.checkpoint()))) {
             deferredPositions.add(position);
             summary.setState(position, TranslationState.PENDING, source, merge);
         } else {

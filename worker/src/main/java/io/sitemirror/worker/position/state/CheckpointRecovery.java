@@ -86,10 +86,10 @@ public final class CheckpointRecovery {
         return !unconfirmedOffsets.isEmpty() && unconfirmedOffsets.containsKey(position);
     }
 
-    /** Returns whether a replayed rewind may be later than the loaded checkpoints, and the first import is about to tell. */
-    public boolean awaitsImport(PositionState position) {
+    /** Returns whether a replayed translation may be later than {@code checkpoint}, and the first import is about to tell. */
+    public boolean awaitsImport(PositionState position, Checkpoint checkpoint) {
         return position.isImported()
-                && position.isRewindCheckpointLost()
+                && (position.isRewindCheckpointLost() || checkpoint.version().passive())
                 && isUnconfirmed(position)
                 && !firstImportFinished
                 && !state.hasSilentSite();
