@@ -215,3 +215,9 @@ they diverged at a sink's claim: its transactional ID ends in a random UUID, who
 A seed took 134 ms of CPU time in a run of 3,000 on a machine with a load of about 80 on 32 cores, and 200 ms in a run of 1,000
 at a load of 300. The target was 60 ms, and no idle machine was available. In an early profile, the workers' 100 ms tick had 43% of the
 samples and the oracles 15%.
+
+## Narrower exemptions for seeds and deleted copies
+
+A fault within 10 s before a copy's deletion excused all of that site's commits; it now excuses only those from 2.5 s before the fault on.
+Any run at a site excused its missing seeds in old partitions; now only a start without an offset does. Requiring them per partition failed 5 of 4,000 seeds. In the four that were traced,
+a partition was added before the group's first commit and had no seed at the site that the group had never left, which is Kafka's own behaviour.

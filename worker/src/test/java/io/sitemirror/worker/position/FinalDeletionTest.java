@@ -56,6 +56,35 @@ class FinalDeletionTest extends CommitScenario {
         assertPositions(-1, -1, -1);
     }
 
+    /** A Connect sink commits nothing until it has processed a record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionIsFinalWhereMembersRanWithoutCommitting(boolean ranThereBefore) {
+        if (ranThereBefore) {
+            runConsumer(east, ORIGIN, 150);
+        }
+        runConsumer(north, ORIGIN, 200);
+        runIdleMemberAtEast();
+
+        deleteGroup(east);
+        mesh.advanceSeconds(10);
+
+        assertPositions(200, -1, 200);
+    }
+
+    @Test
+    void deletionAfterAnIdleTrialRunRetiresNoGroupThatRunsElsewhere() {
+        north.joinGroup(GROUP, ORIGINS);
+        commitAndWait(north, 200);
+        runIdleMemberAtEast();
+
+        deleteGroup(east);
+        mesh.advanceSeconds(10);
+
+        assertPositions(200, 200, 200);
+        assertThat(mesh.sites).map(site -> site.fetchPosition(GROUP, "east")).containsExactly(-1L, 0L, 0L);
+    }
+
     @Test
     void deletionOfAnEarlierRunAfterACutIsUndone() {
         mesh.isolateSite(harbor);
@@ -117,6 +146,13 @@ class FinalDeletionTest extends CommitScenario {
                 .map(site -> site.coordinator.fetchOffset(GROUP, partition))
                 .containsOnlyNulls();
         assertPositions(300, 300, 300);
+    }
+
+    private void runIdleMemberAtEast() {
+        east.joinGroup(GROUP, ORIGINS);
+        mesh.advanceSeconds(12);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(3);
     }
 
     private void endCut(boolean takeover) {

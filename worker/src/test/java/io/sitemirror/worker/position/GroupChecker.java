@@ -36,6 +36,12 @@ final class GroupChecker {
     /** The logs in which the workers have had the time to give the group an offset. */
     private final Set<NumberedLog> logsWithDueOffset = new HashSet<>();
 
+    /** The sites at which a consumer has started without an offset. */
+    private final Set<CopyingSite> sitesWithResetStart = new HashSet<>();
+
+    /** By log, the last time at which P5 applied to the group's position in it. */
+    private final Map<NumberedLog, Long> lastHealthyNanos = new HashMap<>();
+
     private final Set<CopyingSite> compactedSites = new HashSet<>();
     private final SimulatedGroup group;
     private final CopyingMesh mesh;
@@ -144,11 +150,11 @@ final class GroupChecker {
 
     /** Records that a copy is about to be deleted. A commit that no worker has converted by then has no meaning. */
     void recordDeletion(CopyingSite site, OriginPartition partition) {
+        long healthyNanos = lastHealthyNanos.getOrDefault(site.findLog(partition), 0L);
         long nowNanos = mesh.simulation.getNanoTime();
-        long lastFaultNanos = getLastFaultNanos(site, partition);
+        boolean healthy = nowNanos - getLastFaultNanos(site, partition) >= MAX_AGE_NANOS;
         getHistory(partition)
-                .discardCommitsAfter(
-                        site.name, nowNanos - lastFaultNanos < MAX_AGE_NANOS ? 0 : nowNanos - MAX_UNAFFECTED_AGE_NANOS);
+                .discardCommitsAfter(site.name, (healthy ? nowNanos : healthyNanos) - MAX_UNAFFECTED_AGE_NANOS);
     }
 
     /** Records that the group's offset in {@code log} is about to expire. P5 gives the workers 10 s to restore it. */
@@ -192,6 +198,9 @@ final class GroupChecker {
                 describePartition(partition),
                 log.toIndex(offset),
                 group.fetchOffset(site, partition));
+        if (group.fetchOffset(site, partition) < 0) {
+            sitesWithResetStart.add(site);
+        }
         getHistory(partition).addStart(log.toIndex(offset));
         getHistory(partition).inheritPassedRecords(site.name, log.getStartIndex());
         if (group.fetchOffset(site, partition) >= 0
@@ -312,9 +321,10 @@ final class GroupChecker {
         if (getLastFaultNanos(target, partition) > dueNanos) {
             return;
         }
+        lastHealthyNanos.put(log, nowNanos);
         long knownNanos = firstOffsetNanos.getOrDefault(target, nowNanos);
-        // Where a group has run, its reset policy applies to the partitions that are as old as its first commit.
-        if (knownNanos <= dueNanos && (!lastActiveNanos.containsKey(target) || log.creationNanos > knownNanos)) {
+        // A consumer that has applied its reset policy gets no seed in a partition that is as old as its first commit.
+        if (knownNanos <= dueNanos && (!sitesWithResetStart.contains(target) || log.creationNanos > knownNanos)) {
             logsWithDueOffset.add(log);
         }
         if (!isStopped(target)) {

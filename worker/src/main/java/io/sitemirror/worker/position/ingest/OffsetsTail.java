@@ -95,7 +95,7 @@ public final class OffsetsTail {
                     removeOffset(position, record.offset(), record.timestamp());
                 }
             } else if (content instanceof GroupRecord.SubscriptionChange change) {
-                changeSubscription(change, batch.leaderEpoch(), record.timestamp());
+                changeSubscription(change, batch.leaderEpoch(), record.timestamp(), record.offset());
             } else if (content instanceof GroupRecord.EpochChange && replaying) {
                 GroupState group = state.findOrCreateGroup(content.group());
                 if (group != null) {
@@ -129,7 +129,8 @@ public final class OffsetsTail {
         }
     }
 
-    private void changeSubscription(GroupRecord.SubscriptionChange change, int leaderEpoch, long timestampMs) {
+    private void changeSubscription(
+            GroupRecord.SubscriptionChange change, int leaderEpoch, long timestampMs, long recordOffset) {
         GroupState group = state.findOrCreateGroup(change.group());
         if (group == null) {
             return;
@@ -144,6 +145,9 @@ public final class OffsetsTail {
         } else if (previousTopics.isEmpty() && !group.hasCommit()) {
             group.setStartTimeMs(Math.min(timestampMs, clock.getCurrentTimeMillis()));
             group.positions.values().forEach(state::requestStore);
+        }
+        if (previousTopics.isEmpty() && !group.getSubscribedTopics().isEmpty() && recordOffset >= knownEndOffset) {
+            commitApplier.applyJoin(group, replaying ? timestampMs : clock.getCurrentTimeMillis());
         }
         if (replaying && change.isDeparture()) {
             group.recordCompactedSubscription(change.getKeyPattern());

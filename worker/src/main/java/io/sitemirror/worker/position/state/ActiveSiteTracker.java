@@ -45,6 +45,12 @@ final class ActiveSiteTracker {
         }
     }
 
+    /** Records that the first member of {@code group} joined at {@code timeMs}. Some clients commit only after a record. */
+    void recordJoin(GroupState group, long timeMs) {
+        group.commitTimestampMs = Math.max(group.commitTimestampMs, timeMs);
+        markLastActiveSite(group);
+    }
+
     private void markLastActiveSite(GroupState group) {
         group.laterSites = List.of();
         setLastActiveSite(group, true);

@@ -169,6 +169,11 @@ public final class CommitApplier {
         }
     }
 
+    /** Applies the arrival of the first member at {@code timeMs}. */
+    public void applyJoin(GroupState group, long timeMs) {
+        state.activeSites.recordJoin(group, timeMs);
+    }
+
     /**
      * Applies the departure of the last member, which subscribed to {@code topics}. Many clients never commit an idle
      * partition. Its translation becomes this site's commit, so that it expires or is deleted where the group last ran.
