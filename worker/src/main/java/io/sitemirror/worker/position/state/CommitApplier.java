@@ -46,11 +46,7 @@ public final class CommitApplier {
         CommitHistory history = position.getHistory();
         CheckpointVersion own = position.findVersion(state.getScope().site());
         if (position.isDisplaced()) {
-            // The members are alive and have not rebalanced, so they never read the translation.
-            state.setUnclamped(position, null);
-            state.setCommittedOffset(position, history.getOffset(), commit.metadata(), false);
-            position.setLineage(own == null ? Lineage.ROOT : own.lineage());
-            position.clearDisplacement();
+            undoDisplacement(position, own, commit);
         }
         if (position.isSubscribed()) {
             position.group.recordMemberCommit(
@@ -132,6 +128,15 @@ public final class CommitApplier {
         }
         state.setCommittedOffset(position, commit.offset(), commit.metadata(), false);
         state.activeSites.recordLocalCommit(position);
+    }
+
+    /** The members are alive and have not rebalanced, so they never read the translation. */
+    private void undoDisplacement(
+            PositionState position, @Nullable CheckpointVersion own, GroupRecord.OffsetCommit commit) {
+        state.setUnclamped(position, null);
+        state.setCommittedOffset(position, position.getHistory().getOffset(), commit.metadata(), false);
+        position.setLineage(own == null ? Lineage.ROOT : own.lineage());
+        position.clearDisplacement();
     }
 
     /** A reset has no metadata, and leaves an application stateful for as long as its internal topics exist. */
