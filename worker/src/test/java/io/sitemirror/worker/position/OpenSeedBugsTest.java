@@ -62,6 +62,26 @@ class OpenSeedBugsTest extends CommitScenario {
                 () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
     }
 
+    @Test
+    void deletionDuringACutIsFinalAfterRunsThatEndedThreeSecondsApart() {
+        mesh.isolateSite(harbor);
+        mesh.advanceSeconds(5);
+        north.joinGroup(GROUP, ORIGINS);
+        north.commitPosition(GROUP, ORIGIN, 200);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(3);
+        runConsumer(harbor, ORIGIN, 900);
+        deleteGroup(harbor);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        expectFailure(
+                "deletion-undone",
+                "but was: 200L",
+                () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
+    }
+
     private void expectSeedAtEast(String slug, String topic) {
         expectFailure(
                 slug,
