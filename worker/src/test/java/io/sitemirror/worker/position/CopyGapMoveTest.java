@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.testing.SimulatedLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,6 +101,33 @@ class CopyGapMoveTest {
 
         assertThat(runFailover(east)).isEqualTo(FailoverReport.State.INEXACT);
         assertThat(fetchIndex(east)).isEqualTo(endIndex - 5);
+    }
+
+    /** East's successor loads North's checkpoint 10, although it replays the translation of 30. */
+    @Test
+    void retentionPastAStoredCheckpointCausesNoGapAfterATakeover() {
+        mesh.advanceSeconds(50);
+        commitIndex(north, 10, 0);
+        mesh.advanceSeconds(15);
+        assertThat(fetchIndex(east)).isEqualTo(10);
+        SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        stateLog.setHealth(SimulatedLog.Health.LEADERLESS);
+        commitIndex(north, 30, 0);
+        mesh.advanceSeconds(3);
+        east.killWorkers();
+        stateLog.setHealth(SimulatedLog.Health.WRITABLE);
+        NumberedLog copy = east.findLog(PARTITION);
+        copy.log.deleteRecordsBefore(copy.toOffset(20));
+        commitIndex(east, 40, 0);
+        commitIndex(east, 35, 0);
+
+        mesh.isolateSite(east);
+        east.restoreWorkers();
+        mesh.advanceSeconds(5);
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        assertThat(fetchIndex(harbor)).isEqualTo(35);
     }
 
     private int moveToHarborAfterAGap(CopyingSite former) {

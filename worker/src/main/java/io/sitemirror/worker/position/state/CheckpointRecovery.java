@@ -1,13 +1,18 @@
 package io.sitemirror.worker.position.state;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.CommitDetails;
 import io.sitemirror.worker.position.model.Lineage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -193,6 +198,9 @@ public final class CheckpointRecovery {
     /** Returns {@code received} with what its site has lost, and queues that for the return. */
     Checkpoint recoverRemoteCheckpoint(PositionState position, Checkpoint received, @Nullable Checkpoint previous) {
         Checkpoint recovered = received.recoverFrom(previous);
+        if (!firstImportFinished && previous != null && position.hasOutdatedCheckpoints()) {
+            shortenGap(position, previous, recovered);
+        }
         boolean lost = !recovered.position().equals(received.position());
         if (lost != position.isOriginCommitLost() && isOriginCheckpoint(position, received)) {
             position.setOriginCommitLost(lost);
@@ -249,6 +257,38 @@ public final class CheckpointRecovery {
                 && own.version().getRun() > returned.version().getRun()
                 && !state.getScope().isCopyName(position.partition.topic())
                 && !own.position().topicId().equals(state.getScope().findLocalTopicId(position.partition));
+    }
+
+    /** Removes what {@code current} has read from a local gap that was derived from its predecessor {@code loaded}. */
+    private void shortenGap(PositionState position, Checkpoint loaded, Checkpoint current) {
+        Checkpoint own = position.findCheckpoint(state.getScope().site());
+        List<OriginGap> gaps = own == null ? null : own.version().details().gaps();
+        if (own == null
+                || gaps == null
+                || !position.hasOwnCommit()
+                || !position.isExportable()
+                || current.version().kind() != CheckpointVersion.Kind.COMMIT
+                || !current.version().lineage().equals(loaded.version().lineage())
+                || !current.isAtOrAfter(loaded)
+                || position.mergeVersions().isIndependent()) {
+            return;
+        }
+        List<OriginGap> unreadGaps = new ArrayList<>();
+        for (OriginGap gap : gaps) {
+            OriginGap unread = (gap.isRetentionLoss() && gap.start().equals(loaded.position()))
+                    ? current.toConvertedCommit().findUnreadRange(gap.end())
+                    : gap;
+            if (unread != null) {
+                unreadGaps.add(unread.start().offset() > gap.start().offset() ? unread : gap);
+            }
+        }
+        if (!unreadGaps.equals(gaps)) {
+            CommitDetails details = own.version().details();
+            ConvertedCommit commit =
+                    new ConvertedCommit(own.position(), details.exact(), List.copyOf(unreadGaps), details.staleEpoch());
+            state.setLocalCheckpoint(
+                    position, own.withVersion(own.version().withDetails(details.withConversion(commit))));
+        }
     }
 
     private void recoverOwnCheckpoint(PositionState position, Checkpoint returned) {
