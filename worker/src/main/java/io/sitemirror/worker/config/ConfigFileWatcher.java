@@ -7,7 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -22,12 +22,13 @@ public final class ConfigFileWatcher {
     private static final long POLL_INTERVAL_MS = 100;
     private static final String END_MARKER = "\n...";
 
-    private record FileVersion(long modificationTimeMs, String content, List<Long> referencedFileTimesMs) {}
+    private record FileVersion(long modificationTimeMs, String content, Map<Path, Long> referencedFileTimesMs) {}
 
     private final Path file;
     private final LongSupplier nanoClock;
     private FileVersion version;
     private long changeNanos;
+    private long referenceChangeNanos;
     private Optional<String> writerProcessId = Optional.empty();
 
     ConfigFileWatcher(Path file, LongSupplier nanoClock) {
@@ -36,6 +37,7 @@ public final class ConfigFileWatcher {
         version = readVersion();
         long ageMs = Math.max(0, System.currentTimeMillis() - version.modificationTimeMs());
         changeNanos = nanoClock.getAsLong() - TimeUnit.MILLISECONDS.toNanos(Math.min(ageMs, SETTLING_TIME.toMillis()));
+        referenceChangeNanos = nanoClock.getAsLong() - SETTLING_TIME.toNanos();
     }
 
     /** Blocks until {@code file} is complete, and returns the result of a {@code reader} that has read it unchanged. */
@@ -66,32 +68,39 @@ public final class ConfigFileWatcher {
             return false;
         }
         changeNanos = nanoClock.getAsLong();
+        version.referencedFileTimesMs().forEach((path, timeMs) -> {
+            if (!timeMs.equals(previous.referencedFileTimesMs().getOrDefault(path, timeMs))) {
+                referenceChangeNanos = changeNanos;
+            }
+        });
         return true;
     }
 
-    /** Returns whether the last polled version ends with YAML's document end marker, or has settled and has no writer. */
+    /** Returns whether the last polled version ends with YAML's document end marker, or has settled and has no writer. The marker says nothing about a referenced file. */
     boolean isComplete() {
-        return version.content().stripTrailing().endsWith(END_MARKER)
-                || (nanoClock.getAsLong() - changeNanos >= SETTLING_TIME.toNanos()
-                        && !checkWriter()
-                        && version.equals(readVersion()));
+        boolean marked = version.content().stripTrailing().endsWith(END_MARKER);
+        return nanoClock.getAsLong() - (marked ? referenceChangeNanos : changeNanos) >= SETTLING_TIME.toNanos()
+                && (marked || !checkWriter(file))
+                && version.referencedFileTimesMs().keySet().stream().noneMatch(this::checkWriter)
+                && version.equals(readVersion());
     }
 
-    private boolean checkWriter() {
-        Optional<String> processId = Files.isRegularFile(file) ? OpenFileWriters.findProcessId(file) : Optional.empty();
+    private boolean checkWriter(Path path) {
+        Optional<String> processId = Files.isRegularFile(path) ? OpenFileWriters.findProcessId(path) : Optional.empty();
         if (processId.isPresent() && !processId.equals(writerProcessId)) {
             LOG.warn(
-                    "{} is not applied while process {} has it open for writing; close it, or end it with the line '...'",
-                    file,
-                    processId.get());
+                    "{} is not applied while process {} has it open for writing; close it{}",
+                    path,
+                    processId.get(),
+                    path.equals(file) ? ", or end it with the line '...'" : "");
+            writerProcessId = processId;
         }
-        writerProcessId = processId;
         return processId.isPresent();
     }
 
     /** Reading would consume a pipe. {@link ConfigReader} reports an unreadable file. */
     private FileVersion readVersion() {
-        FileVersion unreadable = new FileVersion(0, "", List.of());
+        FileVersion unreadable = new FileVersion(0, "", Map.of());
         if (!Files.isRegularFile(file)) {
             return unreadable;
         }

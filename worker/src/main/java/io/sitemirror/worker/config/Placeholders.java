@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,21 +34,23 @@ record Placeholders(Path directory, @Nullable String site) {
     }
 
     /** Returns the modification time of each file that {@code text} refers to, or 0 for an absent one. */
-    List<Long> getModificationTimesMs(String text) {
-        return PLACEHOLDER
+    Map<Path, Long> getModificationTimesMs(String text) {
+        Map<Path, Long> timesMs = new HashMap<>();
+        PLACEHOLDER
                 .matcher(text)
                 .results()
                 .map(match -> match.group(2))
                 .filter(Objects::nonNull)
-                .map(this::getModificationTimeMs)
-                .toList();
+                .flatMap(path -> resolvePath(path).stream())
+                .forEach(file -> timesMs.put(file, file.toFile().lastModified()));
+        return timesMs;
     }
 
-    private long getModificationTimeMs(String path) {
+    private Optional<Path> resolvePath(String path) {
         try {
-            return Files.getLastModifiedTime(directory.resolve(path)).toMillis();
-        } catch (IOException | InvalidPathException e) {
-            return 0;
+            return Optional.of(directory.resolve(path));
+        } catch (InvalidPathException e) {
+            return Optional.empty();
         }
     }
 

@@ -96,6 +96,39 @@ class ConfigFileWatcherTest {
                         .isFalse());
     }
 
+    @Test
+    void endMarkerDoesNotCompleteAChangedReferencedFile() throws IOException {
+        AtomicLong nowNanos = new AtomicLong();
+        ConfigFileWatcher watcher = new ConfigFileWatcher(writeFileWithReference(), nowNanos::get);
+        assertThat(watcher.isComplete()).isTrue();
+
+        Files.writeString(directory.resolve("excluded"), "");
+        watcher.pollChange();
+        nowNanos.set(TimeUnit.SECONDS.toNanos(9));
+        assertThat(watcher.isComplete()).isFalse();
+
+        nowNanos.set(TimeUnit.SECONDS.toNanos(10));
+        assertThat(watcher.isComplete()).isTrue();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void referencedFileOfAPausedWriterIsNotComplete() throws IOException {
+        Path file = writeFileWithReference();
+        try (Writer writer = Files.newBufferedWriter(directory.resolve("excluded"))) {
+            assertThat(isCompleteAfterPause(file)).isFalse();
+            writer.write("salaries");
+        }
+        assertThat(isCompleteAfterPause(file)).isTrue();
+    }
+
+    private Path writeFileWithReference() throws IOException {
+        Files.setLastModifiedTime(
+                Files.writeString(directory.resolve("excluded"), "salaries"), FileTime.fromMillis(1_000));
+        return Files.writeString(
+                directory.resolve("sitemirror.yaml"), TRUNCATED_YAML + "    - ${file:excluded}\n...\n");
+    }
+
     private static boolean isCompleteAfterPause(Path file) {
         AtomicLong nowNanos = new AtomicLong();
         ConfigFileWatcher watcher = new ConfigFileWatcher(file, nowNanos::get);
