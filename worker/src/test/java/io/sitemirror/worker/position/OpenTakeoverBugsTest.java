@@ -23,7 +23,6 @@ class OpenTakeoverBugsTest {
     private final CopyingMesh mesh = new CopyingMesh(1);
     private final CopyingSite north = mesh.getSite("north");
     private final CopyingSite east = mesh.getSite("east");
-    private final CopyingSite harbor = mesh.getSite("harbor");
 
     @BeforeEach
     void commitAtNorth() {
