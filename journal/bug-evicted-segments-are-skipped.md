@@ -11,3 +11,6 @@
 **Test.** `OriginCommitGapTest.commitAtTheOriginPassesNoUnreadRecordOfAnEvictedSegment`.
 
 **Cost.** It repeats all later incarnations after a move, until retention removes the evicted records.
+
+**Open.** A checkpoint whose own segment is evicted falls to the log start, so the reproduction now repeats three records and skips none.
+`positionInAnEvictedSegmentRepeatsNoRecord` is expected to fail; no fix was attempted.

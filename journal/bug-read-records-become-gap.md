@@ -12,3 +12,6 @@ For seeded partitions this began with 4a19bc5e, which stays because it prevents 
 A position that repeats nothing here would skip there.
 
 **Test.** `RaisedStartTest.recordsThatWereReadBeforeTheirDeletionHoldNoSite` is expected to fail.
+
+The [gap at a group's own site](bug-raised-start-passes-records.md) added a second case: a commit long after the deletion of records that the consumer has read. It stays, because the same history otherwise skips.
+`lateCommitOfRecordsThatWereReadBeforeTheirDeletionHoldsNoSite` is expected to fail.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.position.ingest.RaisedStartGaps;
@@ -171,6 +172,21 @@ class OriginCommitGapTest extends SyncScenario {
                         .map(gap -> gap.start().offset() + "-" + gap.end().offset())
                         .collect(Collectors.joining(" ")))
                 .isEqualTo(expectedLosses);
+    }
+
+    @Test
+    void positionInAnEvictedSegmentRepeatsNoRecord() {
+        ConvertedCommit commit = createOriginCommit(104);
+        for (int count = 0; count < 16; count++) {
+            copyNewIncarnation(recreateOrigin());
+        }
+
+        long offset = translateCommit(COPY, commit).offset();
+
+        KnownBug.expectFailure(
+                "evicted-segments-are-skipped",
+                "but was: 0L",
+                () -> assertThat(offset).isEqualTo(5));
     }
 
     private Uuid recreateOrigin() {

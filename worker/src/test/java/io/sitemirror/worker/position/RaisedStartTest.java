@@ -127,6 +127,20 @@ class RaisedStartTest {
                 () -> assertThat(fetchIndex("north")).isEqualTo(20));
     }
 
+    /** The consumer has read the deleted records. Its commits equal those of one that was stopped. */
+    @Test
+    void lateCommitOfRecordsThatWereReadBeforeTheirDeletionHoldsNoSite() {
+        commitAndWait("harbor", 20);
+        deleteRecordsBefore("harbor", 30);
+
+        commitAndWait("harbor", 40);
+
+        KnownBug.expectFailure(
+                "read-records-become-gap",
+                "but was: 20",
+                () -> assertThat(fetchIndex("north")).isEqualTo(40));
+    }
+
     @Test
     void otherSitesFollowAResetOfAnOvertakenCommit() {
         commitAndWait("harbor", 20);
