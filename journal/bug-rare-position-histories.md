@@ -11,3 +11,4 @@ One is open. **Found by** [100,000 seeds of the position simulation](position-si
 Retention passed a site's stored checkpoint, the shard was taken over, and the group started there and rewound (seed 55249). The successor derived a gap from the stored checkpoint, and the other sites fell back to it.
 The first import now removes from that gap what its site has read since, in the same lineage. Lifting gaps at the targets instead would skip records after two rewinds.
 `CopyGapMoveTest.retentionPastAStoredCheckpointCausesNoGapAfterATakeover` failed before.
+Until that import, the other sites are still lowered; `OpenTakeoverBugsTest` has that. Withholding the export was not tried.

@@ -95,6 +95,30 @@ class OpenTakeoverBugsTest {
                         .anyMatch(status -> status.source().equals("north") && status.ageMs() >= minAgeMs));
     }
 
+    /** East's successor loads North's checkpoint 10, and cannot import its successor. */
+    @Test
+    void retentionPastAStoredCheckpointLowersNoSiteBeforeTheFirstImport() {
+        SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+        stateLog.setHealth(SimulatedLog.Health.LEADERLESS);
+        commitIndex(north, GROUP, 30);
+        mesh.advanceSeconds(3);
+        east.killWorkers();
+        stateLog.setHealth(SimulatedLog.Health.WRITABLE);
+        NumberedLog copy = east.findLog(PARTITION);
+        copy.log.deleteRecordsBefore(copy.toOffset(20));
+        commitIndex(east, GROUP, 40);
+        commitIndex(east, GROUP, 35);
+
+        mesh.cutLink(east, north);
+        east.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        expectFailure(
+                SLUG,
+                "but was: 10",
+                () -> assertThat(fetchIndex(mesh.getSite("harbor"))).isEqualTo(35));
+    }
+
     private static int fetchIndex(CopyingSite site) {
         NumberedLog log = site.findLog(PARTITION);
         return log.toIndex(site.coordinator.fetchOffset(GROUP, log.partition).offset());
