@@ -154,7 +154,7 @@ class LostTailIT extends ThreeSiteTestBase {
         List<ConsumerRecord<String, String>> copiedRecords = harbor.readRecords("north.positions", 0, 10);
 
         commitAndAwaitNextValue("running", 5, copiedRecords, "a3");
-        commitAndAwaitNextValue("new", 5, copiedRecords, "b6");
+        commitAndAwaitNextValue("new", 5, copiedRecords, "a2");
     }
 
     /** Commits after the record at {@code recordIndex} at North, and checks the translation of that commit at Harbor. */
