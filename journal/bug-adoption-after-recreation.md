@@ -26,8 +26,9 @@ If none has its key, value and timestamp, the origin was recreated. Timestamps d
 The two tests with such timestamps failed before. Cost: one local read of the whole partition if the record is absent. A topic is copied again by mistake, with `origin_recreated`, if a transform
 changed its records, or if retention deleted that record but not those that a killed MirrorMaker 2 wrote after it.
 
-**An emptied remote topic.** "It has no evidence at all" was a wrong guess. MirrorMaker 2 stored its progress after the records below it were produced, so the time of that progress, plus 5 s,
+**An emptied remote topic.** "It has no evidence at all" was a wrong guess. MirrorMaker 2 stored its progress after the records below it were produced, so the time of that progress, plus an hour,
 replaces the largest timestamp (`MirrorMakerAdopterTest.timeOfTheProgressBoundsTheTimestampsOfAnEmptiedTopic`). If the last record has a timestamp further in the future, the origin's retained records are copied again.
+The first margin was 5 s, and an independent test got duplicates from a producer whose clock was 15 s ahead. The hour is the clock skew that adoption already allows.
 
 **A reloaded origin.** After a clean stop, the record at the progress is the last adopted one. If others follow it and `start` is `earliest`, the key and value at offset 0 of both logs must be equal too, or the origin's must be among the adopted ones
 (`copiesAReloadedOriginFromItsStartIfItsFirstRecordWasNotAdopted`). The topic of a killed MirrorMaker 2 that had started at `latest` is thus copied again unless `start` says so.

@@ -40,7 +40,7 @@ final class BrokerTargetCluster implements TargetCluster {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
     /** How far an origin's timestamp can be ahead of the time at which a target appended the record. */
-    private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
+    static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
 
     private record CachedProgress(
             MirrorMakerConnector connector, Map<TopicPartition, LogOffsets> offsets, StoredProgress progress) {}

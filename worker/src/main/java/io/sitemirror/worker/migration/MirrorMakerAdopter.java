@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class MirrorMakerAdopter implements CopyAdopter {
     static final Duration MIN_IDLE_TIME = Duration.ofSeconds(3);
 
-    private static final long MAX_PRODUCER_CLOCK_SKEW_MS = 5_000;
-
     private record Observation(List<Long> endOffsets, long sinceNanos) {}
 
     private final Map<String, Observation> observations = new HashMap<>();
@@ -129,7 +127,9 @@ public final class MirrorMakerAdopter implements CopyAdopter {
                     copiedStartOffsets.getOrDefault(
                             new TopicPartition(candidate.name(), index), prefix.copyEndOffset()),
                     prefix.originEnd(),
-                    maxTimestamp < 0 && progressMs >= 0 ? progressMs + MAX_PRODUCER_CLOCK_SKEW_MS : maxTimestamp);
+                    maxTimestamp < 0 && progressMs >= 0
+                            ? progressMs + BrokerTargetCluster.MAX_CLOCK_SKEW.toMillis()
+                            : maxTimestamp);
         });
         return Map.copyOf(prefixes);
     }

@@ -118,7 +118,7 @@ class MirrorMakerAdopterTest implements TargetCluster {
         maxTimestamp = -1;
         assertThat(inspectTwice())
                 .isEqualTo(new Adopted(
-                        Map.of(0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 25_000))));
+                        Map.of(0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 3_620_000))));
     }
 
     @Override
