@@ -33,3 +33,5 @@ Each has a test in `SeedEvidenceTest` that failed before.
 | The subscription was compacted before a worker read it | An empty classic group's record, or a KIP-848 group's epoch, shows that it had members. They read whole topics. A tombstone's key still has a broker-side pattern; without one, all origins of a committed topic are seeded. | Such a group with a plain subscription gets offsets in topics that it does not read, at other sites only |
 
 What remains are [the limits](bug-seed-limit.md), and a topic with an unrelated name and no commit in a compacted subscription. No record names that topic.
+Nor does any name an existing topic in which an `assign()` group has committed nothing (simulation seed 3918): its commits equal those of a group that reads one origin only.
+Seeding all origins for every such group would make `failover` refuse its exact moves as `seeded`, and was not built. `OpenSeedBugsTest` has the expected failures.

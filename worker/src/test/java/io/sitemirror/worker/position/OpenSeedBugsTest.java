@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
-/** Histories in which a missing or outranked seed lets a group skip records. Each test is expected to fail. */
+/** Histories in which a missing seed or an undone deletion lets a group skip records. Each test is expected to fail. */
 class OpenSeedBugsTest extends CommitScenario {
     @Test
     void unrelatedIdleTopicOfACompactedSubscriptionIsSeeded() {
@@ -80,6 +80,26 @@ class OpenSeedBugsTest extends CommitScenario {
                 "deletion-undone",
                 "but was: 200L",
                 () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
+    }
+
+    @Test
+    void deletionAtTheTargetOfAMoveResetsTheGroup() {
+        deleteGroup(east);
+        mesh.advanceSeconds(10);
+
+        expectFailure(
+                "deletion-after-idle-run",
+                "but was: 100L",
+                () -> assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
+    }
+
+    /** The consumer has assigned all three origins, and has committed only North's. */
+    @Test
+    void idleOriginOfAnAssignGroupIsSeeded() {
+        commitAndWait(north, 200);
+        mesh.advanceSeconds(10);
+
+        expectSeedAtEast("unrelated-new-topic", "harbor.orders");
     }
 
     private void expectSeedAtEast(String slug, String topic) {
