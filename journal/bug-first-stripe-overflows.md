@@ -11,4 +11,4 @@ Its queue passed 64 MiB, which closes the connection, and the record started aga
 
 **Fix.** The rest of a job stays on the socket that admitted it.
 
-**Test.** `StripedServerConnectionTest`. With `-Xmx4g`, all six records now arrive.
+**Test.** `StripedServerConnectionTest`. With `-Xmx4g`, all six records now arrive, against five before (one run each). The effect on throughput is unmeasured.

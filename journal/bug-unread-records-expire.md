@@ -15,7 +15,7 @@ listing can omit groups. A backfill follows a [marker of the last day](bug-no-ti
 **Cost.** One more request per 200 groups and type in each scan. Without Describe on the cluster, such copies are unbounded, with `copy_unbounded`.
 
 **Repartition topics.** The bound assumed that Kafka Streams purges every topic with such a name. `PurgeMonitor` now reads each partition's first record at the origin every 5 minutes. While that is older
-than half of the bound and has not changed, the copies retain everything. A new target leader keeps a suspension until it hears from the origin.
+than half of the bound and has not changed, the copies retain everything. A new target leader keeps a suspension until it hears from the origin. After an hour of failed scans, every such topic counts as unpurged.
 Tests: `repartitionTopicIsUnpurgedWhileItStartsWithTheSameOldRecord`, `keepsOldRecordsThatTheOriginDoesNotPurge`. Cost: that scan, one field in the export for up to 4,000 topics, and the disk space of such a copy.
 
 **What no worker can prevent.** A reader with `assign()` that never commits leaves no state at the brokers, so no scan can find it. A tiered origin can exceed all disks of an untiered target, which must then delete

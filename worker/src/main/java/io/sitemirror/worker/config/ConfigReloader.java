@@ -55,10 +55,11 @@ public final class ConfigReloader {
         }
     }
 
-    /** A partly written file can be valid. Returns whether it exports nothing more, and keeps overrides and budgets. */
+    /** A partly written file can be valid. Returns whether it exports nothing more, and keeps ACLs, overrides and budgets. */
     private static boolean isSafeIfTruncated(MirrorConfig next, MirrorConfig current) {
         return next.topics().isSubsetOf(current.topics())
                 && next.groups().isSubsetOf(current.groups())
+                && (next.replication().syncAcls() || !current.replication().syncAcls())
                 && isSubset(next.flows(), current.flows())
                 && current.sites().keySet().containsAll(next.sites().keySet())
                 && next.topics().overrides().equals(current.topics().overrides())

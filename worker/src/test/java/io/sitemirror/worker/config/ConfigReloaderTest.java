@@ -113,6 +113,16 @@ class ConfigReloaderTest {
         assertThat(config.get().topics().isIncluded("orders")).isTrue();
     }
 
+    @Test
+    void endsAclSyncOnlyAfterTheFileHasSettled() throws IOException {
+        rewriteFile(YAML + "replication: {sync-acls: true}");
+        rewriteFile(YAML);
+        assertThat(config.get().replication().syncAcls()).isTrue();
+
+        pollAfter(Duration.ofSeconds(10));
+        assertThat(config.get().replication().syncAcls()).isFalse();
+    }
+
     private void pollAfter(Duration delay) {
         nowNanos += delay.toNanos();
         reloader.pollFile();

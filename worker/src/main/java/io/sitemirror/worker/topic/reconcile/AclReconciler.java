@@ -134,7 +134,7 @@ final class AclReconciler {
                         : lacksDenial.or(lacksFirstAcl).test(getCopyName(origin)));
     }
 
-    /** Without the local ACLs, an existing copy continues unless its origin has a denial that was never imported. */
+    /** A cluster without an authorizer lacks every ACL. If they are only unreadable, an existing copy continues unless its origin has a denial that was never imported. */
     private Result createUnlistedResult(
             Map<String, SiteExports> exports,
             Set<AclBinding> expectedAcls,
@@ -147,7 +147,7 @@ final class AclReconciler {
                 Optional.empty(),
                 unreadable,
                 origin -> wasLackingAcls(origin, exports)
-                        || (hasCopy(origin) ? hasNewDenial : hasAcl).test(getCopyName(origin)));
+                        || (unreadable && hasCopy(origin) ? hasNewDenial : hasAcl).test(getCopyName(origin)));
     }
 
     private static boolean hasUnknownAcls(OriginTopic origin, Map<String, SiteExports> exports) {

@@ -25,6 +25,8 @@ final class PurgeMonitor {
 
     private static final long RETRY_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
 
+    private static final long MAX_RESULT_AGE_NANOS = Duration.ofHours(1).toNanos();
+
     /** Half of a copy's bound. The other half covers an outage of the workers. */
     private static final Duration MAX_RECORD_AGE = Duration.ofHours(84);
 
@@ -35,6 +37,7 @@ final class PurgeMonitor {
     private @Nullable Map<TopicPartition, Long> oldOffsets;
     private Set<String> unpurgedNames = Set.of();
     private long nextScanNanos;
+    private long lastSuccessNanos;
 
     PurgeMonitor(ReconcilerContext context) {
         this.context = context;
@@ -67,6 +70,7 @@ final class PurgeMonitor {
             Map<TopicPartition, Long> current = context.admin()
                     .findOldFirstRecords(partitions, System.currentTimeMillis() - MAX_RECORD_AGE.toMillis());
             oldOffsets = current;
+            lastSuccessNanos = context.nanoClock().getAsLong();
             // An application that processes old events has purged its first record since the previous scan.
             setUnpurged(current.keySet().stream()
                     .filter(partition ->
@@ -76,7 +80,7 @@ final class PurgeMonitor {
         } catch (KafkaException e) {
             LOG.warn("Cannot read the first records of the repartition topics: {}", e.toString());
             nextScanNanos = context.nanoClock().getAsLong() + RETRY_INTERVAL_NANOS;
-            if (previous == null) {
+            if (previous == null || context.nanoClock().getAsLong() - lastSuccessNanos > MAX_RESULT_AGE_NANOS) {
                 setUnpurged(partitions.stream());
             }
         }

@@ -28,6 +28,7 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.export.SiteExports;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -44,6 +46,9 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -271,6 +276,12 @@ class TopicReconciliationIT {
                     return monitor.findUnpurgedTopics(topics).contains(name);
                 }))
                 .containsExactly(true, true, false, true, false, false);
+
+        List<OriginTopic> withUnreadableTopic = List.of(
+                topics.get(0),
+                new OriginTopic("harbor", "absent-repartition", Uuid.ONE_UUID, 1, Map.of("retention.ms", "-1")));
+        harbor.clockOffset = harbor.clockOffset.plusHours(2);
+        assertThat(monitor.findUnpurgedTopics(withUnreadableTopic)).contains(name);
     }
 
     @Test
@@ -818,6 +829,30 @@ class TopicReconciliationIT {
         harbor.exports.put("north", new SiteExports(topics, Set.of(), true));
         harbor.runCyclesUntil(() ->
                 assertThat(getCopy("north.restricted-later").aclsMissing()).isFalse());
+    }
+
+    @Test
+    void copyLacksItsAclsWithoutAnAuthorizerButContinuesIfTheyAreUnreadable() {
+        Map<String, OriginTopic> topics = new HashMap<>(exportTopic("granted", 1, Map.of()));
+        waitForCopy("north.granted", 1);
+        topics.put("granted-new", new OriginTopic("north", "granted-new", getOriginId("granted-new"), 1, Map.of()));
+        Map<String, SiteExports> exports = Map.of(
+                "north",
+                new SiteExports(topics, Set.of(createAcl(TOPIC, "*", "reader", ALLOW, AclOperation.READ)), true));
+
+        for (ApiException failure : List.of(new SecurityDisabledException(""), new ClusterAuthorizationException(""))) {
+            Admin failingAdmin = (Admin) Proxy.newProxyInstance(
+                    Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, (proxy, method, arguments) -> {
+                        throw failure;
+                    });
+            AclReconciler.Result result =
+                    new AclReconciler(harbor.createContextWithManualClock(), failingAdmin).reconcileAcls(exports);
+
+            assertThat(result.lacksAcls().test(topics.get("granted")))
+                    .isEqualTo(failure instanceof SecurityDisabledException);
+            assertThat(result.lacksAcls()).accepts(topics.get("granted-new"));
+            assertThat(result.unreadable()).isEqualTo(failure instanceof ClusterAuthorizationException);
+        }
     }
 
     @Test
