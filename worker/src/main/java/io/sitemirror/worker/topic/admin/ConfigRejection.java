@@ -24,7 +24,6 @@ public record ConfigRejection(Set<String> optionalNames, Set<String> requiredNam
             TopicConfig.SEGMENT_MS_CONFIG,
             TopicConfig.SEGMENT_JITTER_MS_CONFIG,
             TopicConfig.SEGMENT_INDEX_BYTES_CONFIG,
-            TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG,
             TopicConfig.MIN_CLEANABLE_DIRTY_RATIO_CONFIG,
             TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG,
             TopicConfig.REMOTE_LOG_STORAGE_ENABLE_CONFIG,
