@@ -244,6 +244,19 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
         assertThat(target.getCopiedHeaders(0)).hasSize(expectedCount);
     }
 
+    @Test
+    void continuesAnEmptiedRemoteTopicWhoseRecordsHadFutureTimestamps() {
+        origin.appendRecords(createRecords(208, 101));
+        copy.deleteRecordsBefore(200);
+        runSink();
+        expectFailure(
+                "adoption-after-recreation",
+                "copied records",
+                () -> assertThat(target.getCopiedHeaders(0))
+                        .as("copied records")
+                        .hasSize(8));
+    }
+
     private void setPrefix(long copyEndOffset, long maxTimestamp) {
         RemoteTopic topic = target.catalog.get().remoteTopics().get(SinkFixture.COPY);
         AdoptedPrefix prefix =
