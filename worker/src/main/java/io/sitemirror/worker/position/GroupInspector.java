@@ -5,6 +5,7 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
@@ -65,6 +66,9 @@ final class GroupInspector {
             if (origin.site().equals(target)) {
                 addEmptyRewoundRanges(position, targetName, summary);
             }
+            if (subscription.isReadHere(position.partition.topic())) {
+                addFormerTopicEnd(position, targetName, true, summary);
+            }
             int partitionCount = topics.getOriginPartitionCount(position.partition.topic());
             if (position.partition.partition() < partitionCount) {
                 summary.putMirroredTopics(targetName, partitionCount);
@@ -76,15 +80,53 @@ final class GroupInspector {
         return summary.addAllUnfinishedDeletedTopics(unfinishedTopics).build();
     }
 
+    private void addTargetCopyEnds(PositionState position, boolean deletedAtOrigin, GroupSummary.Builder summary) {
+        if (deletedAtOrigin && scope.includesPartition(position.partition) && !scope.isOrigin(position.partition)) {
+            addFinalCopyEnd(position.partition, position.partition.topic(), summary);
+        }
+        addFormerTopicEnd(position, position.partition.topic(), false, summary);
+    }
+
     private void addFinalCopyEnd(TopicPartition partition, String targetName, GroupSummary.Builder summary) {
         logs.convertCopyEnd(partition)
                 .ifPresentOrElse(
-                        end -> summary.addFinalCopyEndsBuilder()
-                                .setTopic(targetName)
-                                .setPartition(partition.partition())
-                                .setTopicId(TopicIds.toProto(end.position().topicId()))
-                                .setOffset(end.position().offset()),
+                        end -> summary.addFinalCopyEnds(createCopyEnd(partition, targetName, end.position())),
                         () -> summary.setLookupPending(true));
+    }
+
+    private void addFormerTopicEnd(
+            PositionState position, String targetName, boolean unreadOnly, GroupSummary.Builder summary) {
+        Checkpoint checkpoint = position.findCheckpoint(position.getSource());
+        MirrorScope.Topic topic = scope.topics().get(position.partition.topic());
+        if (checkpoint == null
+                || topic == null
+                || topic.originId().equals(checkpoint.position().topicId())
+                || !scope.includesPartition(position.partition)
+                || scope.isOrigin(position.partition)) {
+            return;
+        }
+        OriginPosition start = checkpoint.position();
+        List<OriginGap> gaps = offsets.findGaps(position.partition);
+        if (gaps == null) {
+            summary.setLookupPending(true);
+            return;
+        }
+        gaps.stream()
+                .filter(gap -> gap.start().topicId().equals(start.topicId())
+                        && !gap.end().topicId().equals(start.topicId()))
+                .map(OriginGap::start)
+                .max(Comparator.comparingLong(OriginPosition::offset))
+                .filter(end -> !unreadOnly || end.offset() > start.offset())
+                .ifPresent(end -> summary.addFormerTopicEnds(createCopyEnd(position.partition, targetName, end)));
+    }
+
+    private static GroupSummary.CopyEnd createCopyEnd(TopicPartition partition, String targetName, OriginPosition end) {
+        return GroupSummary.CopyEnd.newBuilder()
+                .setTopic(targetName)
+                .setPartition(partition.partition())
+                .setTopicId(TopicIds.toProto(end.topicId()))
+                .setOffset(end.offset())
+                .build();
     }
 
     /** Returns the seeded topics that members at this site have discovered without subscribing to them. */
@@ -166,9 +208,7 @@ final class GroupInspector {
             }
             boolean deletedAtOrigin =
                     position.partition.partition() >= topics.getOriginPartitionCount(position.partition.topic());
-            if (deletedAtOrigin && scope.includesPartition(position.partition) && !scope.isOrigin(position.partition)) {
-                addFinalCopyEnd(position.partition, position.partition.topic(), summary);
-            }
+            addTargetCopyEnds(position, deletedAtOrigin, summary);
             // The rest of a deleted topic is as absent as a topic that was never copied.
             TranslationState state = position.getTranslationState() == TranslationState.CLAMPED && deletedAtOrigin
                     ? TranslationState.NO_PARTITION

@@ -2,9 +2,11 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.FailoverRun;
@@ -66,6 +68,35 @@ class FailoverEvidenceTest extends PositionScenario {
         deleteOrigin(north, "orders");
 
         assertThat(runFailover(harbor, null).state()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, true", "900, false"})
+    void targetNeedsAllUnreadRecordsOfARecreatedTopic(long targetEndOffset, boolean skips) {
+        runReader(east, 400);
+        Uuid topicId = new Uuid(7, 7);
+        for (SimulatedSite site : List.of(east, harbor)) {
+            RemoteTopic copy = site.catalog.get().remoteTopics().get("north.orders");
+            site.copyGaps = List.of(new OriginGap(
+                    new OriginPosition(copy.origin().topicId(), 0, site.equals(east) ? 900 : targetEndOffset),
+                    new OriginPosition(topicId, 0, 0)));
+            putCopy(
+                    site,
+                    new RemoteTopic(
+                            new OriginTopic(ORIGIN, "orders", topicId, 1, Map.of()),
+                            copy.name(),
+                            copy.topicId(),
+                            1,
+                            1 << 20,
+                            true));
+        }
+
+        FailoverReport.Group group = runFailover(harbor, null);
+
+        assertThat(group.state() == State.WOULD_SKIP)
+                .as("state %s", group.state())
+                .isEqualTo(skips);
+        assertThat(group.unfinishedDeletedTopics()).isEqualTo(skips ? List.of("north.orders") : List.of());
     }
 
     @Test

@@ -63,11 +63,14 @@ public record FailoverAssessment(
                 .toList();
         Map<TopicPartition, GroupSummary.CopyEnd> targetEnds = reported.getFinalCopyEndsList().stream()
                 .collect(Collectors.toMap(FailoverAssessment::getPartition, Function.identity()));
-        List<String> unfinishedTopics = mergeTopics(remotes, GroupSummary::getUnfinishedDeletedTopicsList).stream()
+        Stream<String> deletedTopics = mergeTopics(remotes, GroupSummary::getUnfinishedDeletedTopicsList).stream()
                 .filter(topic -> reported.containsFirstMissingPartitions(topic)
                         || sourceEnds.stream()
                                 .anyMatch(end -> end.getTopic().equals(topic)
-                                        && mayEndBefore(targetEnds.get(getPartition(end)), end)))
+                                        && mayEndBefore(targetEnds.get(getPartition(end)), end)));
+        List<String> unfinishedTopics = Stream.concat(deletedTopics, findShorterFormerTopics(reported, remotes))
+                .distinct()
+                .sorted()
                 .toList();
         // The target reports the end of its copy once the origin has told it of the deletion.
         boolean endPending = sourceEnds.stream()
@@ -127,6 +130,16 @@ public record FailoverAssessment(
                 List.copyOf(local.getRaisedUnreadTopicsList()),
                 List.copyOf(local.getTopicsOutsideTopologyList()),
                 List.copyOf(local.getConflictSitesList()));
+    }
+
+    /** Returns the recreated topics of whose former incarnation a source holds more unread records than the target. */
+    private static Stream<String> findShorterFormerTopics(GroupSummary local, List<GroupSummary> remotes) {
+        Map<TopicPartition, GroupSummary.CopyEnd> targetEnds = local.getFormerTopicEndsList().stream()
+                .collect(Collectors.toMap(FailoverAssessment::getPartition, Function.identity()));
+        return remotes.stream()
+                .flatMap(remote -> remote.getFormerTopicEndsList().stream())
+                .filter(end -> mayEndBefore(targetEnds.get(getPartition(end)), end))
+                .map(GroupSummary.CopyEnd::getTopic);
     }
 
     private static TopicPartition getPartition(GroupSummary.CopyEnd end) {
