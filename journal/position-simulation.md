@@ -185,6 +185,8 @@ These exemptions were then removed or narrowed. That exposed a false rewind of m
 - Translations are due 5 s after the last member has left, instead of 10 s.
 - The age is judged directly after a takeover, and with any problem but a conflict.
 
+With these oracles, 14 of 8,000 seeds failed at 6a16616e. One is [a false success](bug-untraced-wrong-reports.md). A missing seed (3918) and an unreported false rewind after two compactions (1685) were not traced to their causes.
+
 ## What the oracles excuse
 
 - A commit that replaces a translation which its `assign()` consumer never read counts as a seek, and may cause a conflict.
