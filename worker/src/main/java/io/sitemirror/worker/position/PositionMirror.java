@@ -37,11 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's position mirroring on one scheduler: connects its shards with the assignments and the other sites. */
 final class PositionMirror {
-    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-
-    /** Lets related events, such as a subscription and its poll, share one additional tick. */
-    private static final Duration EARLY_TICK_DELAY = Duration.ofMillis(5);
-
     private static final long DARK_SITE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** After a longer pause, the worker may have missed a leader change. */
@@ -82,6 +77,7 @@ final class PositionMirror {
     private final List<Cancellable> registrations = new ArrayList<>();
     private final String site;
     private final Scheduler scheduler;
+    private final TickTimer tickTimer;
     private final Transport transport;
     private final Membership membership;
     private final ObservableValue<MirrorConfig> config;
@@ -91,7 +87,6 @@ final class PositionMirror {
     private final long startTimeMs;
     private Duration refreshInterval = MAX_REFRESH_INTERVAL;
     private List<WorkerInfo> localOwners = List.of();
-    private @Nullable Cancellable earlyTick;
     private long tickNanos;
     private boolean catalogLoaded;
     private boolean shardsEnabled;
@@ -111,13 +106,14 @@ final class PositionMirror {
         this.config = config;
         this.catalog = catalog;
         scheduler = context.scheduler();
+        tickTimer = new TickTimer(scheduler, this::runTick);
         startTimeMs = scheduler.getCurrentTimeMillis();
         tickNanos = scheduler.getNanoTime();
         supervisor = new ShardSupervisor(
                 context,
                 membership,
                 MirrorScope.of(site, config.get(), catalog.get()),
-                this::requestTick,
+                tickTimer::requestTick,
                 this::countTranslation);
         server = new PositionsServer(site, this, context, transport, config, catalog);
         refillGate = new RefillGate(scheduler, context.problems(), server::queryLocalOwners);
@@ -130,14 +126,14 @@ final class PositionMirror {
     void start() {
         Requests.serve(transport, Service.POSITIONS, scheduler, server);
         transport.listen(Service.CHECKPOINTS, scheduler, connection -> {
-            ExportSession session = new ExportSession(connection, scheduler, this::requestTick);
+            ExportSession session = new ExportSession(connection, scheduler, tickTimer::requestTick);
             exports.add(session);
             return session;
         });
         registrations.add(config.subscribe(scheduler, unused -> applyConfiguration()));
         registrations.add(catalog.subscribe(scheduler, unused -> applyConfiguration()));
-        registrations.add(membership.getAssignments().subscribe(scheduler, unused -> requestTick()));
-        registrations.add(scheduler.scheduleRepeatedly(TICK_INTERVAL, this::runTick));
+        registrations.add(membership.getAssignments().subscribe(scheduler, unused -> tickTimer.requestTick()));
+        tickTimer.startTicks();
         applyConfiguration();
         runTick();
     }
@@ -145,14 +141,12 @@ final class PositionMirror {
     /** Permits running the assigned shards, which need the internal topics. */
     void enableShards() {
         shardsEnabled = true;
-        requestTick();
+        tickTimer.requestTick();
     }
 
     void close() {
         registrations.forEach(Cancellable::cancel);
-        if (earlyTick != null) {
-            earlyTick.cancel();
-        }
+        tickTimer.cancel();
         supervisor.setOwners(List.of());
         sources.values().forEach(source -> source.importer.close());
         exports.forEach(ExportSession::close);
@@ -205,16 +199,6 @@ final class PositionMirror {
                         name,
                         unused -> new Source(
                                 new SiteImporter(transport, scheduler, site, name), scheduler.getNanoTime())));
-    }
-
-    /** Keeps the steps of a takeover from each waiting for the next tick. */
-    private void requestTick() {
-        if (earlyTick == null) {
-            earlyTick = scheduler.schedule(EARLY_TICK_DELAY, () -> {
-                earlyTick = null;
-                runTick();
-            });
-        }
     }
 
     private void runTick() {

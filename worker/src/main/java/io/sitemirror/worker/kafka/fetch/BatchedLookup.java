@@ -82,40 +82,39 @@ abstract class BatchedLookup<T> {
         batches.forEach(this::sendBatch);
     }
 
+    /** A broker handles the requests of a connection in order, so the probes enclose the query without a round trip each. */
     private void sendBatch(int brokerId, Batch batch) {
         deferredQueries.put(brokerId, new ArrayList<>());
-        Runnable resumeQueries =
-                () -> Objects.requireNonNull(deferredQueries.remove(brokerId)).forEach(this::enqueueQuery);
-        Consumer<KafkaException> onFailure = failure -> {
-            resumeQueries.run();
-            batch.onFailure(failure);
-        };
-        Consumer<AbstractResponse> onResponse = response -> confirmTopicIds(brokerId, batch, onFailure, () -> {
-            resumeQueries.run();
-            batch.onResponse(response);
-        });
-        confirmTopicIds(
-                brokerId,
-                batch,
-                onFailure,
-                () -> context.getClient()
-                        .send(brokerId, connectionIndex, createRequest(batch.partitions), onResponse, onFailure));
-    }
-
-    private void confirmTopicIds(int brokerId, Batch batch, Consumer<KafkaException> onFailure, Runnable nextStep) {
         List<Fetcher.PartitionKey> keys = batch.queries.values().stream()
                 .filter(Query::hasTopicId)
                 .map(query -> query.key)
                 .toList();
-        if (keys.isEmpty()) {
-            nextStep.run();
-            return;
-        }
-        Consumer<FetchResponse> onResponse = response -> {
-            batch.retryUnconfirmedQueries(TopicIdProbe.parseResponse(response));
-            nextStep.run();
+        AbstractRequest.Builder<?> request = createRequest(batch.partitions);
+        List<AbstractRequest.Builder<?>> requests = keys.isEmpty()
+                ? List.of(request)
+                : List.of(TopicIdProbe.createRequest(keys), request, TopicIdProbe.createRequest(keys));
+        List<AbstractResponse> responses = new ArrayList<>();
+        List<KafkaException> failures = new ArrayList<>();
+        Runnable finishIfComplete = () -> {
+            if (responses.size() + failures.size() < requests.size()) {
+                return;
+            }
+            Objects.requireNonNull(deferredQueries.remove(brokerId)).forEach(this::enqueueQuery);
+            if (failures.isEmpty()) {
+                batch.applyResponses(responses);
+            } else {
+                batch.onFailure(failures.get(0));
+            }
         };
-        context.getClient().send(brokerId, connectionIndex, TopicIdProbe.createRequest(keys), onResponse, onFailure);
+        Consumer<AbstractResponse> onResponse = response -> {
+            responses.add(response);
+            finishIfComplete.run();
+        };
+        Consumer<KafkaException> onFailure = failure -> {
+            failures.add(failure);
+            finishIfComplete.run();
+        };
+        requests.forEach(next -> context.getClient().send(brokerId, connectionIndex, next, onResponse, onFailure));
     }
 
     private final class Batch {
@@ -129,6 +128,15 @@ abstract class BatchedLookup<T> {
                 // Brokers reject a request that names a partition twice.
                 enqueueQuery(query);
             }
+        }
+
+        void applyResponses(List<AbstractResponse> responses) {
+            for (AbstractResponse response : responses) {
+                if (response instanceof FetchResponse probeResponse) {
+                    retryUnconfirmedQueries(TopicIdProbe.parseResponse(probeResponse));
+                }
+            }
+            onResponse(responses.get(responses.size() / 2));
         }
 
         void retryUnconfirmedQueries(Map<Fetcher.PartitionKey, Errors> probeErrors) {

@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -171,17 +172,24 @@ public final class LocalLog {
         }
         startLookupPending = true;
         startLookupNanos = reader.getNanoTime();
-        reader.lookUpLogStart(offset -> {
-            startLookupPending = false;
-            long previousOffset = startOffset;
-            startOffset = offset;
-            if (offset > minTranslatedOffset) {
-                minTranslatedOffset = Long.MAX_VALUE;
-                listener.onInvalidation();
-            } else if (offset != previousOffset || startAwaited) {
-                listener.onLookupComplete();
-            }
-        });
+        if (startOffset == PENDING) {
+            reader.lookUpLogStart(this::applyStartOffset);
+        } else {
+            reader.pollOffset(LogReader.EARLIEST_TIMESTAMP, offset -> offset != startOffset, this::applyStartOffset);
+        }
+    }
+
+    private void applyStartOffset(long offset) {
+        reader.recordConfirmedEpoch(leaderEpoch);
+        startLookupPending = false;
+        long previousOffset = startOffset;
+        startOffset = offset;
+        if (offset > minTranslatedOffset) {
+            minTranslatedOffset = Long.MAX_VALUE;
+            listener.onInvalidation();
+        } else if (offset != previousOffset || startAwaited) {
+            listener.onLookupComplete();
+        }
     }
 
     /** Returns a translation at or above the log start, and invalidates it when the log start passes it. */

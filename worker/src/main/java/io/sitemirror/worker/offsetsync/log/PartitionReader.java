@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
@@ -94,6 +95,29 @@ public final class PartitionReader {
                 onResult,
                 callback -> reader.listOffsetByTopicId(
                         partition, timestampMs, IsolationLevel.READ_UNCOMMITTED, callback, this::reportProblem));
+    }
+
+    /** Like {@link #lookUpOffset}, but confirms the topic ID, which takes two more requests, only if {@code isChange}. */
+    void pollOffset(long timestampMs, LongPredicate isChange, Consumer<Long> onResult) {
+        startLookup(
+                (Long offset) -> {
+                    if (isChange.test(offset)) {
+                        lookUpOffset(timestampMs, onResult);
+                    } else {
+                        onResult.accept(offset);
+                    }
+                },
+                callback -> reader.listOffset(
+                        partition.topicPartition(),
+                        timestampMs,
+                        IsolationLevel.READ_UNCOMMITTED,
+                        callback,
+                        this::reportProblem));
+    }
+
+    /** Records that a lookup by topic ID has succeeded in {@code leaderEpoch}. */
+    void recordConfirmedEpoch(int leaderEpoch) {
+        confirmedEpoch = leaderEpoch;
     }
 
     /** See {@link LogReader#findEpochEnd}. */

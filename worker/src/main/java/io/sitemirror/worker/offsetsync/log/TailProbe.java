@@ -53,11 +53,15 @@ public final class TailProbe {
         long intervalNanos = backoff.nextDelay().toNanos();
         continueAfter(
                 Duration.ofNanos(intervalNanos - Math.floorMod(reader.getNanoTime(), intervalNanos / 4)),
-                () -> reader.lookUpOffset(LogReader.LATEST_TIMESTAMP, this::onHighWatermark));
+                () -> reader.pollOffset(LogReader.LATEST_TIMESTAMP, this::isUnmapped, this::onHighWatermark));
+    }
+
+    private boolean isUnmapped(long endOffset) {
+        return endOffset > Math.max(scannedEndOffset, listener.getMappedEndOffset());
     }
 
     private void onHighWatermark(long endOffset) {
-        if (endOffset <= Math.max(scannedEndOffset, listener.getMappedEndOffset())) {
+        if (!isUnmapped(endOffset)) {
             schedulePoll();
             return;
         }

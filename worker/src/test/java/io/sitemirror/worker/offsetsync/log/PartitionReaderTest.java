@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedCluster;
@@ -55,6 +56,16 @@ class PartitionReaderTest {
         scheduler.advanceTime(Duration.ofSeconds(5));
 
         assertThat(results).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void pollConfirmsTheTopicIdOnlyOfAChangedOffset() {
+        reader.pollOffset(LogReader.EARLIEST_TIMESTAMP, offset -> offset != 500, results::add);
+        scheduler.advanceTime(Duration.ofSeconds(5));
+        reader.pollOffset(LogReader.EARLIEST_TIMESTAMP, offset -> offset != 0, results::add);
+        scheduler.advanceTime(Duration.ofSeconds(5));
+
+        assertThat(results).containsExactly(500L, 0L);
     }
 
     private final class FaultyListener implements PartitionReader.HeaderListener {
