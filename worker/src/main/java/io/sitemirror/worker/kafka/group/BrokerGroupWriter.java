@@ -6,7 +6,6 @@ import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.CoordinatorClient;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.ProducerIdentity;
-import io.sitemirror.worker.kafka.TopicMetadata;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import java.time.Duration;
 import java.util.Collections;
@@ -15,36 +14,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 import org.apache.kafka.common.requests.TxnOffsetCommitResponse;
 
@@ -69,15 +60,12 @@ public final class BrokerGroupWriter implements GroupWriter {
 
     private static final int MAX_RETRY_COUNT = 100;
 
-    /** The broker answers without waiting for replication, which would occupy the connection. */
-    private static final int APPEND_TIMEOUT_MS = 0;
-
     private final KafkaEventLoop eventLoop;
     private final BrokerClient brokers;
     private final CoordinatorClient coordinators;
     private final ConnectionPool commitPool;
     private final ConnectionPool statePool;
-
+    private final StateAppender appender;
     private final CoordinatorReplicaCache replicaCache;
 
     public BrokerGroupWriter(KafkaEventLoop eventLoop) {
@@ -86,6 +74,7 @@ public final class BrokerGroupWriter implements GroupWriter {
         coordinators = new CoordinatorClient(brokers, CoordinatorType.GROUP);
         commitPool = new ConnectionPool(ConnectionRange.GROUP_WRITE, brokers);
         statePool = new ConnectionPool(ConnectionRange.PRODUCE, brokers);
+        appender = new StateAppender(eventLoop, statePool);
         replicaCache = new CoordinatorReplicaCache(eventLoop);
     }
 
@@ -188,40 +177,7 @@ public final class BrokerGroupWriter implements GroupWriter {
     @Override
     public void appendBatch(
             TopicPartition partition, ProduceBatch batch, Runnable onSuccess, Consumer<KafkaException> onFailure) {
-        TopicMetadata metadata = brokers.getMetadata();
-        metadata.addTopic(partition.topic());
-        Optional<Node> leader = metadata.currentLeader(partition).leader;
-        Consumer<KafkaException> onAppendFailure = failure -> {
-            metadata.requestUpdate(false);
-            onFailure.accept(failure);
-        };
-        if (leader.isEmpty()) {
-            eventLoop.execute(() -> onAppendFailure.accept(Errors.LEADER_NOT_AVAILABLE.exception()));
-            return;
-        }
-        ProduceRequestData data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(APPEND_TIMEOUT_MS);
-        data.topicData()
-                .add(new TopicProduceData()
-                        .setName(partition.topic())
-                        .setPartitionData(List.of(new PartitionProduceData()
-                                .setIndex(partition.partition())
-                                .setRecords(MemoryRecords.readableRecords(batch.encodeBytes())))));
-        int leaderId = leader.get().id();
-        statePool.acquireConnection(
-                leaderId,
-                partition,
-                lease -> brokers.send(
-                        leaderId,
-                        lease.connectionIndex(),
-                        ProduceRequest.builder(data, true),
-                        lease.releaseBefore(requireSuccess(response -> onSuccess.run(), error -> {
-                            if (error instanceof TimeoutException) {
-                                onSuccess.run();
-                            } else {
-                                onAppendFailure.accept(error);
-                            }
-                        })),
-                        lease.releaseBefore(onFailure)));
+        appender.appendBatch(partition, batch, onSuccess, onFailure);
     }
 
     @Override
