@@ -106,8 +106,19 @@ public final class CheckpointInbox {
     }
 
     private void mergeCheckpoint(PositionState position, Checkpoint checkpoint) {
+        Checkpoint unplanned = state.positionsToTranslate.contains(position) && isAdvance(position, checkpoint)
+                ? position.findCheckpoint(checkpoint.getSite())
+                : null;
         state.mergeCheckpoint(position, checkpoint);
-        lookupStarted |= planner.prefetchTranslation(position, checkpoint);
+        if (planner.prefetchTranslation(position, checkpoint)) {
+            lookupStarted = true;
+            if (unplanned != null
+                    && checkpoint.isAtOrAfter(unplanned)
+                    && position.getEarlierPendingCheckpoint() == null) {
+                // The next transaction takes the replaced checkpoint if this lookup has not ended by then.
+                position.recordLookup(position.isClamped(), unplanned);
+            }
+        }
     }
 
     private static boolean isAdvance(PositionState position, Checkpoint checkpoint) {

@@ -625,12 +625,22 @@ public final class ShardState {
                 recovery.recoverRemoteCheckpoint(position, received, position.findCheckpoint(received.getSite())));
     }
 
+    /** {@code previous} would be translated without another topic check, and one per advance could postpone that forever. */
+    private boolean advancesWaitingCheckpoint(PositionState position, @Nullable Checkpoint previous, Checkpoint next) {
+        return previous != null
+                && previous.version().equals(next.version())
+                && previous.position().topicId().equals(next.position().topicId())
+                && (positionsToTranslate.contains(position) || position.isWaiting());
+    }
+
     void replaceCheckpoint(PositionState position, Checkpoint checkpoint) {
         Checkpoint previous = position.findCheckpoint(checkpoint.getSite());
         if (checkpoint.equals(previous)) {
             return;
         }
-        if (position.getCommittedOffset() == PositionState.NO_OFFSET && !position.isTopicCheckPending()) {
+        if (position.getCommittedOffset() == PositionState.NO_OFFSET
+                && !position.isTopicCheckPending()
+                && !advancesWaitingCheckpoint(position, previous, checkpoint)) {
             requestTopicCheck(position);
         }
         CheckpointVersion version = checkpoint.version();
