@@ -1,8 +1,11 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.proto.EndedEpoch;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -69,6 +72,14 @@ public interface OffsetTranslator {
     }
 
     default void mergeEndedEpochs(List<EndedEpoch> endedEpochs) {}
+
+    /** Returns, by origin site, the copy ends that have caused an {@code UNVALIDATED} result and have no verdict. */
+    default Map<String, List<CopyEnd>> listUnvalidatedEnds(Predicate<String> siteFilter, int maxCountPerSite) {
+        return Map.of();
+    }
+
+    /** Applies the answer of {@code originSite} about ends from {@link #listUnvalidatedEnds}. */
+    default void applyEndVerdicts(String originSite, List<CopyEnd> verdicts) {}
 
     /** Converts the offset after a record of {@code leaderEpoch}, which is -1 if it is unknown. */
     @Nullable

@@ -84,6 +84,7 @@ final class PositionMirror {
     private final ObservableValue<TopicCatalog> catalog;
     private final ShardSupervisor supervisor;
     private final PositionsServer server;
+    private final CopyEndClient copyEndClient;
     private final long startTimeMs;
     private Duration refreshInterval = MAX_REFRESH_INTERVAL;
     private List<WorkerInfo> localOwners = List.of();
@@ -116,6 +117,7 @@ final class PositionMirror {
                 tickTimer::requestTick,
                 this::countTranslation);
         server = new PositionsServer(site, this, context, transport, config, catalog);
+        copyEndClient = new CopyEndClient(scheduler, context.offsets(), server::queryCopyEnds);
         refillGate = new RefillGate(scheduler, context.problems(), server::queryLocalOwners);
         context.offsets()
                 .setChangeListener((partition, invalidated) ->
@@ -228,6 +230,7 @@ final class PositionMirror {
         invalidatedPartitions.clear();
         supervisor.runTick(refreshInterval);
         refillGate.runTick();
+        copyEndClient.runTick();
         exports.removeIf(ExportSession::isClosed);
         for (PositionShard shard : shards) {
             List<PositionState> changedPositions = shard.takePositionsToExport();

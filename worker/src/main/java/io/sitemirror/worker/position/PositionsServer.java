@@ -14,6 +14,7 @@ import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.wire.MessageCompression;
+import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.FaultHandler;
@@ -21,7 +22,9 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -41,6 +44,7 @@ final class PositionsServer implements Requests.Handler {
 
     private final QueryCircuitBreaker<HostPort> circuitBreaker = new QueryCircuitBreaker<>();
     private final GroupMatcher matcher = new GroupMatcher(MATCH_TIMEOUT);
+    private final Map<String, Integer> copyEndQueryCounts = new HashMap<>();
     private final String site;
     private final PositionMirror mirror;
     private final ShardContext context;
@@ -78,6 +82,9 @@ final class PositionsServer implements Requests.Handler {
                     .addAllEndedEpochs(context.offsets().listEndedEpochs())
                     .build()));
         }
+        if (request.getCopyEndsCount() > 0) {
+            return verifyCopyEnds(peerSite, request.getCopyEndsList());
+        }
         try {
             return (request.getForwarded()
                             ? CompletableFuture.completedFuture(describeGroups(peerSite, request))
@@ -86,6 +93,16 @@ final class PositionsServer implements Requests.Handler {
         } catch (PatternSyntaxException e) {
             return CompletableFuture.completedFuture(encodeError("Invalid group pattern: " + e.getDescription()));
         }
+    }
+
+    private CompletableFuture<byte[]> verifyCopyEnds(String peerSite, List<CopyEnd> ends) {
+        List<CopyEnd> exportedEnds = ends.stream()
+                .filter(end -> catalog.get().exportedTopics().containsKey(end.getTopic())
+                        && config.get().hasFlow(site, peerSite, end.getTopic()))
+                .toList();
+        return CopyEndVerifier.verifyEnds(context.scheduler(), context.logs(), exportedEnds)
+                .thenApply(verdicts -> encodeResponse(
+                        PositionsResponse.newBuilder().addAllCopyEnds(verdicts).build()));
     }
 
     private PositionsResponse describeRefills(PositionsRequest request) {
@@ -178,6 +195,33 @@ final class PositionsServer implements Requests.Handler {
                         .thenAcceptAsync(
                                 response -> context.offsets().mergeEndedEpochs(response.getEndedEpochsList()),
                                 context.scheduler())));
+    }
+
+    /** Returns the verdicts of one worker of {@code originSite}, or none. The workers take turns. */
+    CompletableFuture<List<CopyEnd>> queryCopyEnds(String originSite, List<CopyEnd> ends) {
+        List<HostPort> addresses = mirror.getOwners(originSite).stream()
+                .map(WorkerInfo::address)
+                .distinct()
+                .toList();
+        if (addresses.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        HostPort address =
+                addresses.get(Math.floorMod(copyEndQueryCounts.merge(originSite, 1, Integer::sum), addresses.size()));
+        byte[] request = PositionsRequest.newBuilder()
+                .setForwarded(true)
+                .addAllCopyEnds(ends)
+                .build()
+                .toByteArray();
+        return decodeResponse(Requests.send(
+                        context.scheduler(),
+                        transport,
+                        originSite,
+                        address,
+                        Service.POSITIONS,
+                        request,
+                        FORWARD_TIMEOUT))
+                .thenApply(PositionsResponse::getCopyEndsList);
     }
 
     /** Queries the local position owners on the scheduler's thread, which only small responses may occupy. */

@@ -7,6 +7,8 @@ import io.sitemirror.client.OriginPartition;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit that is older than the reported age is reflected as far as a stalled copy reaches. */
 class StalledCopyAgeTest {
@@ -27,9 +29,8 @@ class StalledCopyAgeTest {
 
     @Test
     void commitOfALaterLeaderEpochIsReflected() {
-        stallCopy();
-        north.findLog(PARTITION).log.electLeader();
-        commitLogEnd(1);
+        stallCopyInUnknownEpoch();
+        commitLogEnd(2);
 
         assertReflectedOrOld();
         assertThat(east.getReportedStatus()).allMatch(status -> status.computeImportAgeMs() < 3_000);
@@ -48,14 +49,45 @@ class StalledCopyAgeTest {
     /** The interceptor would drop every record of the copy, including a tail that the election may have replaced. */
     @Test
     void positionBeyondAnUnvalidatedEndIsNotPublishedForRecordFilters() {
-        stallCopy();
-        north.findLog(PARTITION).log.electLeader();
+        stallCopyInUnknownEpoch();
 
-        commitLogEnd(1);
+        commitLogEnd(2);
 
         assertThat(east.coordinator.getLog(ClampedPosition.TOPIC, GROUP).getRecordHistory())
                 .last()
                 .matches(record -> record.value() == null, "is a tombstone");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void positionReachesTheCopyEndAfterACleanElection(boolean restart) {
+        stallCopy();
+        north.findLog(PARTITION).log.electLeader();
+        if (restart) {
+            east.killWorkers();
+            east.restoreWorkers();
+        }
+
+        commitLogEnd(1);
+
+        NumberedLog copy = east.findLog(PARTITION);
+        assertThat(copy.toIndex(
+                        east.coordinator.fetchOffset(GROUP, copy.partition).offset()))
+                .isEqualTo(copy.getEndIndex());
+    }
+
+    /** The origin lacks the copy's last leader epoch, as after an unclean election, and cannot confirm the copy's end. */
+    private void stallCopyInUnknownEpoch() {
+        north.addPartition(PARTITION.topic());
+        commitLogEnd(0);
+        north.findLog(PARTITION).log.electLeader();
+        mesh.advanceSeconds(3);
+        east.feedStalled = true;
+        mesh.advanceSeconds(2);
+        NumberedLog origin = north.findLog(PARTITION);
+        assertThat(origin.getEndIndex()).isGreaterThan(east.findLog(PARTITION).getEndIndex());
+        origin.log.electLeader();
+        origin.log.removeLeaderEpoch(1);
     }
 
     private void stallCopy() {

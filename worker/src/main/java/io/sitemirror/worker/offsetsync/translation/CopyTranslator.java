@@ -23,6 +23,7 @@ import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.search.HeaderSearch;
 import io.sitemirror.worker.offsetsync.store.RangeArchive;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
+import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -103,6 +104,15 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (inexactBeforeLoad) {
             onInvalidation();
         }
+    }
+
+    CopyEnd.@Nullable Builder describeUnvalidatedEnd() {
+        return search == null ? null : endValidation.describeEnd(search.map());
+    }
+
+    void applyEndVerdict(CopyEnd verdict) {
+        endValidation.applyVerdict(verdict);
+        onLookupComplete();
     }
 
     void onMapExtended() {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync.translation;
 
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.PartitionMaps;
@@ -14,6 +15,7 @@ import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
+import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.proto.EndedEpoch;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
@@ -53,6 +56,7 @@ public final class SiteTranslator implements OffsetTranslator {
     private final ProblemRegistry problems;
     private final Map<TopicPartition, PartitionTranslator> translators = PartitionMaps.createMap();
     private final Map<CopyId, CopyTranslator> copyTranslators = new HashMap<>();
+    private final UnvalidatedCopies unvalidatedCopies = new UnvalidatedCopies();
     /** Partitions whose queries wait for the catalog or a metadata update. */
     private final Set<TopicPartition> deferredPartitions = PartitionMaps.createSet();
 
@@ -153,7 +157,28 @@ public final class SiteTranslator implements OffsetTranslator {
     public @Nullable LocalPosition toLocal(
             TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
         PartitionTranslator translator = getTranslator(partition);
-        return translator == null ? null : translator.toLocal(position, gaps, groupOffset);
+        LocalPosition result = translator == null ? null : translator.toLocal(position, gaps, groupOffset);
+        if (result != null
+                && result.kind() == LocalPosition.Kind.UNVALIDATED
+                && translator instanceof CopyTranslator copy) {
+            unvalidatedCopies.addCopy(partition, copy);
+        }
+        return result;
+    }
+
+    @Override
+    public Map<String, List<CopyEnd>> listUnvalidatedEnds(Predicate<String> siteFilter, int maxCountPerSite) {
+        return unvalidatedCopies.listEnds(catalog.get(), siteFilter, maxCountPerSite);
+    }
+
+    @Override
+    public void applyEndVerdicts(String originSite, List<CopyEnd> verdicts) {
+        for (CopyEnd verdict : verdicts) {
+            String topic = OriginPartition.getRemoteTopicName(originSite, verdict.getTopic());
+            if (translators.get(new TopicPartition(topic, verdict.getPartition())) instanceof CopyTranslator copy) {
+                copy.applyEndVerdict(verdict);
+            }
+        }
     }
 
     @Override
@@ -279,6 +304,7 @@ public final class SiteTranslator implements OffsetTranslator {
                 translator.discardDerivedState();
                 translators.remove(partition.topicPartition());
                 copyTranslators.remove(CopyId.of(partition));
+                unvalidatedCopies.removeCopy(partition.topicPartition());
                 scheduleNotification(partition.topicPartition(), true);
             } else if (remoteTopic != null && translator instanceof CopyTranslator copyTranslator) {
                 copyTranslator.setOrigin(remoteTopic.origin());
