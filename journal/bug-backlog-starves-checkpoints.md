@@ -3,7 +3,7 @@
 Partly fixed. Found by the full-load recovery benchmark: 21 to 48 s with a killed worker. Checkpoints had priority on the link, but not in workers and brokers.
 
 `ImportDelayMonitor` detects late shards, and `BacklogThrottle` then limits backlog fetches. `BacklogThrottleTest` and `ImportDelayTest` cover them.
-The remaining miss needs the full load on a nearly saturated machine, so it has no deterministic test.
+The remaining miss needs the full load on a nearly saturated machine. `OpenCheckpointAgeBugsTest` models it by slow transactions, not by CPU time.
 
 ## Runs
 
@@ -40,6 +40,11 @@ Designs 2 and 3 had temporary traces: per second in workers and checker for 2, a
   and about 140 s into the backlog (10.1 s), when a worker reported 8.9 s for an unknown reason. The link's return and the takeover stayed below 10 s in all six runs of both commands.
 - With one worker left, design 4 reached 12.6, 10.5 and 9.6 s, from 80 s into the backlog, while the workers reported at most 8.2 s.
   [First commits](bug-import-limited-by-commit-rate.md) violated P5 in every run of that command, also with a6ff76c.
+
+A later trace of the default command (seed 1003: 20.9 s, recovery 172 s) timed each step. Its peak was 98 s into the backlog, while the brokers' log cleaners ran.
+The one remaining worker's position thread used 0.76 vCPU, and its collector 0.62. A transaction took 4.5 s, of which 2.3 to 3.1 s were the wait for its unclamped values, although a produce request took 47 ms on average.
+A position needed two such rounds, and three if its lookup was pending. `StateAppender` now sends the waiting batches in one request, and a pending lookup
+[costs no round](bug-import-limited-by-commit-rate.md). The former has no test of its own.
 
 ## Wrong guesses and failed attempts
 

@@ -59,6 +59,34 @@ class OpenCheckpointAgeBugsTest extends PositionScenario {
         assertPositions(200, 200, 200);
     }
 
+    /** Like the saturated worker that remains at the full load, it takes seconds per transaction, and 6 s for all groups. */
+    @Test
+    void remainingWorkerFollowsABacklogInTime() {
+        commitAllGroups(1_000);
+        mesh.advanceSeconds(MAX_AGE_SECONDS);
+        north.setEndOffset(ORIGIN, 2_000);
+        east.cluster.setReplicationDelay(Duration.ofMillis(900));
+        east.coordinator.serviceTime = Duration.ofMillis(3);
+
+        east.workers.stream()
+                .filter(worker -> !worker.mirror.getRunningShards().isEmpty())
+                .findFirst()
+                .orElseThrow()
+                .process
+                .kill();
+        commitAllGroups(2_000);
+        east.setEndOffset(ORIGIN, 1_100);
+        mesh.advanceSeconds(MAX_AGE_SECONDS);
+
+        KnownBug.expectFailure(
+                "backlog-starves-checkpoints",
+                "late groups",
+                () -> assertThat(countLateGroups(1_100)).as("late groups").isZero());
+        east.cluster.setReplicationDelay(Duration.ZERO);
+        mesh.advanceSeconds(MAX_AGE_SECONDS);
+        assertThat(countLateGroups(1_100)).isZero();
+    }
+
     private void commitAllGroups(long position) {
         GROUPS.forEach(group -> north.commitPosition(group, ORIGIN, position));
     }

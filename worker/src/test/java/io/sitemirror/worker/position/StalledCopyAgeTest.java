@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.testing.KnownBug;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,28 @@ class StalledCopyAgeTest {
         assertThat(copy.toIndex(
                         east.coordinator.fetchOffset(GROUP, copy.partition).offset()))
                 .isEqualTo(copy.getEndIndex());
+    }
+
+    @Test
+    void positionReachesTheCopyEndWhileTheOriginIsUnreachable() {
+        stallCopy();
+        north.findLog(PARTITION).log.electLeader();
+        mesh.advanceSeconds(15);
+        mesh.isolateSite(north);
+        CopyingSite harbor = mesh.getSite("harbor");
+        NumberedLog log = harbor.findLog(PARTITION);
+
+        harbor.coordinator.commitOffset(
+                GROUP, log.partition, new OffsetAndMetadata(log.toOffset(log.getEndIndex()), Optional.of(0), ""));
+        mesh.advanceSeconds(10);
+
+        NumberedLog copy = east.findLog(PARTITION);
+        int index =
+                copy.toIndex(east.coordinator.fetchOffset(GROUP, copy.partition).offset());
+        KnownBug.expectFailure(
+                "position-waits-below-copy-end",
+                "record index",
+                () -> assertThat(index).as("record index").isEqualTo(copy.getEndIndex()));
     }
 
     /** The origin lacks the copy's last leader epoch, as after an unclean election, and cannot confirm the copy's end. */
