@@ -196,6 +196,11 @@ public final class CommitConverter {
             return result;
         }
         ConvertedCommit inherited = gaps.addGaps(commit, offset, List.of());
+        if (!result.equals(inherited) && state.recovery.isFirstImportExpected()) {
+            // The import may show that the group has read the records of the new gap.
+            state.positionsToConvert.add(position);
+            return null;
+        }
         if (!startLookups.containsKey(position) && !result.equals(inherited)) {
             return result;
         }

@@ -96,8 +96,12 @@ public final class CheckpointRecovery {
         return position.isImported()
                 && (position.isRewindCheckpointLost() || checkpoint.version().passive())
                 && isUnconfirmed(position)
-                && !firstImportFinished
-                && !state.hasSilentSite();
+                && isFirstImportExpected();
+    }
+
+    /** Returns whether the other sites' checkpoints may be outdated or lost, and are about to arrive. */
+    public boolean isFirstImportExpected() {
+        return !firstImportFinished && !state.hasSilentSite();
     }
 
     /** Gives an unconfirmed translation, and the commits that continue it, the lineage of the checkpoint that has its offset. */
