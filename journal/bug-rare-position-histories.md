@@ -11,4 +11,6 @@ One is open. **Found by** [100,000 seeds of the position simulation](position-si
 Retention passed a site's stored checkpoint, the shard was taken over, and the group started there and rewound (seed 55249). The successor derived a gap from the stored checkpoint, and the other sites fell back to it.
 The first import now removes from that gap what its site has read since, in the same lineage. Lifting gaps at the targets instead would skip records after two rewinds.
 `CopyGapMoveTest.retentionPastAStoredCheckpointCausesNoGapAfterATakeover` failed before.
+
+The other sites still fell back until that import, and a change of timing made seed 202 of the default simulation fail so. A commit that would get a new gap now waits for the import, or 6 s for a silent site.
 Until that import, the other sites are still lowered; `OpenTakeoverBugsTest` has that. Withholding the export was not tried.
