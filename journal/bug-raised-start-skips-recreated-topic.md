@@ -9,3 +9,6 @@
 **Fix.** It adds a loss for each incarnation between the group's checkpoint and its commit. A commit's gaps now also show how far it has read a former incarnation.
 
 **Test.** `OriginCommitGapTest.raisedStartInAFormerTopicHasALossInEachIncarnation`.
+
+An independent test of this fix found the same skip for a group that had already committed in the new topic at the origin. Its position in the former one is then only the start of a gap,
+which now counts too; see `raisedStartKeepsTheUnreadFormerTopicOfACommitAtTheOrigin`.

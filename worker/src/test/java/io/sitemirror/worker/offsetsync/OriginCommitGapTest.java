@@ -189,6 +189,29 @@ class OriginCommitGapTest extends SyncScenario {
                 () -> assertThat(offset).isEqualTo(5));
     }
 
+    @Test
+    void raisedStartKeepsTheUnreadFormerTopicOfACommitAtTheOrigin() {
+        OriginPosition formerEnd = createPosition(104);
+        ConvertedCommit former = createOriginCommit(104);
+        copyNewIncarnation(recreateOrigin());
+        ConvertedCommit atOrigin = convertCommitAfter(ORIGIN, 3, 0, former);
+        CheckpointVersion version = CheckpointVersion.startRun(List.of(), "north", Lineage.ROOT, 1_000);
+        Checkpoint checkpoint = new Checkpoint(
+                version.withDetails(version.details().withConversion(atOrigin)), atOrigin.position(), "");
+        copy.deleteRecordsBefore(12);
+        ConvertedCommit commit = convertCommitAfter(COPY, 18, 0, atOrigin);
+
+        ConvertedCommit result = site.translate(translator -> {
+            RaisedStartGaps gaps = new RaisedStartGaps(translator, COPY, List.of(checkpoint));
+            return gaps.addGaps(commit, 18, gaps.findStarts(commit, null));
+        });
+
+        assertThat(result.gaps())
+                .filteredOn(OriginGap::isRetentionLoss)
+                .containsExactly(new OriginGap(
+                        formerEnd, new OriginPosition(formerEnd.topicId(), OriginPosition.UNKNOWN_EPOCH, 110)));
+    }
+
     private Uuid recreateOrigin() {
         site.recreateTopic(ORIGIN);
         SimulatedLog log = site.cluster.getLog(ORIGIN);

@@ -79,9 +79,12 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
      */
     public List<OriginPosition> findStarts(ConvertedCommit commit, @Nullable Checkpoint own) {
         List<OriginPosition> starts = new ArrayList<>();
-        previous.stream()
-                .filter(checkpoint -> isStartOfRun(checkpoint, own))
-                .forEach(checkpoint -> starts.add(checkpoint.position()));
+        previous.stream().filter(checkpoint -> isStartOfRun(checkpoint, own)).forEach(checkpoint -> {
+            getGaps(checkpoint.toConvertedCommit()).stream()
+                    .filter(gap -> !gap.start().topicId().equals(gap.end().topicId()))
+                    .forEach(gap -> starts.add(gap.start()));
+            starts.add(checkpoint.position());
+        });
         for (OriginGap gap : getGaps(commit)) {
             Uuid formerId = gap.start().topicId();
             if (!formerId.equals(gap.end().topicId())
