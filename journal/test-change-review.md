@@ -259,6 +259,49 @@ The former versions of eight changed classes were also run against the newer wor
 | The scan's filter for unmatched seeds | `TopicReconciliationIT` fails. |
 | The query for unmatched topics at other sites | That test replaces the query. A new case of `FailoverEvidenceTest` fails. |
 
+## From `a7e22d7` to `5555394`
+
+A model that wrote none of these changes reviewed them. It found no limit or seed that was changed to hide a failure.
+
+### Changes that are not as strict
+
+| Change | What can now pass | State |
+|---|---|---|
+| `4a01c7b`: a non-transactional load with timestamps of a day ago or more may store retries, and has one request in flight. | A duplicate that its origin has too | Accepted: the checker blamed workers for the producer. Copies must match the origin's retries exactly, and other loads are unchanged. No run covers pipelined producers of such records. |
+| `081120e`, `76bb53d`: the position oracle's lower bound stops at every raised start. | A site that holds passed records may be before or after them. | Accepted: the former bound required a skip. With it, only seeds 229 and 527 of 1,000 fail. `RaisedStartTest` asserts the exact positions. |
+| `081120e`: `PROBLEMS_END` allows two new reports. | Those reports for any `assign()` group, after compaction, or after a translation under members | Accepted. The same commit removes exemptions and adds an oracle. |
+| `76bb53d`: `deletionBetweenTwoLocalCommitsHoldsNoSite` has a member, and waits 6 s instead of 10 s. | A late commit of deleted records holds the other sites. | Its history equals that of a skip. The repeat is now a known issue with a test. |
+| `1d3cd15` replaces five pinned seeds by scripted histories. | | Accepted. All five seeds passed at `081120e`, although not all their bugs are fixed, so only scripts show them. |
+
+### Changes that keep their limits
+
+| Change | Verdict |
+|---|---|
+| `edfbca8` waits 330 s instead of 15 s in a new expected failure. | Keeps the bug visible: a younger topic gets an outage's seed. |
+| `b49d234`: 260,000 partitions instead of 30,000 | The limit per group is gone, and 30,000 have a passing test. |
+| `95ad89c`: `stopSite` also changes the state topic's leaders. | As in a real restart. The former history passes in `CommitClassificationTest`. |
+| `d17715e`, `1d3cd15`, `016ba66`, `5a13bce` and `c8e7ebc` expect other results. | Each follows from its fix, and is still exact. |
+| `c5dbdf3` gives `StalledCopyAgeTest` a further election. | A single clean election now has a stricter test. |
+| Seed 111 and power losses are no longer exempt; expected failures became assertions. | Stricter |
+
+### Fixes that were undone
+
+For each of these 45 commits, all or some of its product files were reverted, and a regression test failed. A commit with several fixes was undone only once.
+
+212660a, e385f7f, b49d234, 03ccd6a, 136bd78, 4009031, cb4a3f2, d71e3af, 95ad89c, 1d3cd15, 8c4afbf, 1abe616, 016ba66, 6763ac2, df02f72,
+ada3140, 22a99ad, d17715e, 6db27b4, 178bed9, d74cb8a, 08f0659, 1029c83, bf00ccf, df75436, 7162dae, 15f1d07, bb0596c, f08b3d9, 315cc60,
+53ac879, 76bb53d, b6c6a3a, 16295b8, b595518, 5e73d31, 452e8ba, d4f2917, c8e7ebc, f3bf761, 7dfc472, e089f4d, c5dbdf3, 99016d6, de5c64a
+
+`99016d6` has no scripted test; simulation seed 202 fails without it. `da93018` has no test. `09cad3b`, `cd625ee`, `2283939`, `75d3b0c` and `4a01c7b` were not checked in this way.
+
+### Product and documents
+
+| Finding | State |
+|---|---|
+| `b8f5164` made `flush.messages` optional for the gap topic, and thereby for the catalog. | Reverted |
+| Three bugs were listed as unavoidable, although a fix is only costly or was not built: the limit on an outage's seeds, codecs and negative timestamps in a backlog, and seeds for an `assign()` group's uncommitted origins. | Open bugs again |
+| `e90fcd4` replaced the ages of transactional and compacted runs by lower ones of plain runs. | Both are stated. |
+
 ## Structure
 
 The worker's imports follow the package table in docs/architecture.md, although `ArchitectureTest` checks only for cycles
