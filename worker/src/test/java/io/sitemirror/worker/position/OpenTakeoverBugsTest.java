@@ -49,6 +49,20 @@ class OpenTakeoverBugsTest {
                 () -> assertThat(fetchIndex(east)).isEqualTo(5));
     }
 
+    @Test
+    void commitIsTranslatedWhileATakeoverWaitsForTheStatePartition() {
+        east.killWorkers();
+        east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).setHealth(SimulatedLog.Health.LEADERLESS);
+        east.restoreWorkers();
+        commitIndex(north, GROUP, 20);
+        mesh.advanceSeconds(10);
+
+        expectFailure(
+                "rewind-waits-for-state-partition",
+                "but was: 10",
+                () -> assertThat(fetchIndex(east)).isEqualTo(20));
+    }
+
     /** Each group's first commit precedes the deletion by another delay, so that one translation is in flight. */
     @Test
     void firstTranslationIsWithinACopyThatIsRecreatedMeanwhile() {
