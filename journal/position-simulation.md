@@ -185,7 +185,21 @@ These exemptions were then removed or narrowed. That exposed a false rewind of m
 - Translations are due 5 s after the last member has left, instead of 10 s.
 - The age is judged directly after a takeover, and with any problem but a conflict.
 
-With these oracles, 14 of 8,000 seeds failed at 6a16616e. One is [a false success](bug-untraced-wrong-reports.md). A missing seed (3918) and an unreported false rewind after two compactions (1685) were not traced to their causes.
+With these oracles, 14 of 8,000 seeds failed at 6a16616e. One is [a false success](bug-untraced-wrong-reports.md). A missing seed (3918) was not traced to its cause. The next section has seed 1685.
+
+## Four failures of de5c64aa
+
+Of seeds 0 to 4,999, 8 failed at 081120ec and 11 at b6c6a3a3, and the violations of `BOUNDED_REPEATS` rose from 3 to 7. The gaps of raised starts, which had changed in between, were the first suspect.
+Four of the new failures were traced with each shard's phase, checkpoints and kinds of translation. None has a gap, and the oracle is right in all four.
+
+| Seed | History | Cause |
+|---|---|---|
+| 3073 | The source's shard changes its owner at 23.7 s, 0.3 s after a broker of its state partition has failed. It loads at 32.5 s, and the translation follows within 0.5 s. | Known: [a takeover without a state partition](bug-rewind-waits-for-state-partition.md) |
+| 4686 | The same at the target, whose shard loads from 27.1 to 31.0 s | The same. `OpenTakeoverBugsTest` now has the target's case too, with the same result at 081120ec. |
+| 4793 | The origin elects a leader while the target is dark, and is cut off when that returns. The position is `UNVALIDATED`, one record below the copy's end, until the link returns. | Known: [a stalled copy of an unreachable origin](bug-position-waits-below-copy-end.md) |
+| 1685 | An idle member's commit has no leader epoch, and its subscription is compacted unread | New, but also present at 081120ec: [an unreported rewind](bug-idle-commit-becomes-reset.md) |
+
+A change to the workers changes the seeds' histories, so a newly failing seed does not show a regression. Whether the failure rate changed was not established.
 
 ## What the oracles excuse
 
