@@ -7,6 +7,6 @@
 **Fix.** For a position in a former incarnation, both sites report where that ends in their copies. A shorter one at the target gives `would skip`.
 Counting a gap at the position itself was rejected on paper: it would block every group that had read the former topic to its end.
 
-A group with unread former records at the target remains `diverged`, although the two ends could now show that it skips none.
+A group with unread former records at the target remains `diverged`, whether or not it would skip any. The first version changed that released answer to `would skip`, and failed `OutageFailoverIT`.
 
 **Test.** `FailoverEvidenceTest.targetNeedsAllUnreadRecordsOfARecreatedTopic`. **Cost.** One entry in a query's response per such position. Both sites must be upgraded.

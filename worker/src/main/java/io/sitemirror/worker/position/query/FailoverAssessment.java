@@ -134,6 +134,10 @@ public record FailoverAssessment(
 
     /** Returns the recreated topics of whose former incarnation a source holds more unread records than the target. */
     private static Stream<String> findShorterFormerTopics(GroupSummary local, List<GroupSummary> remotes) {
+        if (local.getGapAhead()) {
+            // The documented state of such a group is DIVERGED, which operators name in the gate's accept parameter.
+            return Stream.of();
+        }
         Map<TopicPartition, GroupSummary.CopyEnd> targetEnds = local.getFormerTopicEndsList().stream()
                 .collect(Collectors.toMap(FailoverAssessment::getPartition, Function.identity()));
         return remotes.stream()
