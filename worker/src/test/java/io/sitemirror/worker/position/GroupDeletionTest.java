@@ -377,6 +377,49 @@ class GroupDeletionTest extends CommitScenario {
                 .containsOnly(-1L);
     }
 
+    @Test
+    void deletionAtTheFormerSiteAfterAnIdleMoveKeepsThePosition() {
+        runConsumer(north, ORIGIN, 500);
+        east.joinGroup(GROUP, ORIGINS);
+        mesh.advanceSeconds(12);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(15);
+
+        deleteGroup(north);
+        mesh.advanceSeconds(20);
+
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(500);
+        assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(500);
+    }
+
+    @Test
+    void groupThatIsDeletedAfterARecreationKeepsNoOffsetInTheFormerIncarnation() {
+        runConsumer(north, "east", 500);
+        recreateTopicAtEast();
+
+        deleteGroup(north);
+        runConsumer(north, ORIGIN, 7);
+
+        assertPositions(7, 7, 7);
+        assertThat(harbor.fetchPosition(GROUP, "east")).isZero();
+    }
+
+    private void recreateTopicAtEast() {
+        east.coordinator.commitOffset(GROUP, east.getPartition("east"), null);
+        east.catalog.set(new TopicCatalog(true, Map.of(), east.catalog.get().remoteTopics(), Map.of()));
+        mesh.advanceSeconds(3);
+        OriginTopic recreated = new OriginTopic("east", "orders", new Uuid(2, 2), 1, Map.of());
+        east.catalog.set(new TopicCatalog(
+                true, Map.of("orders", recreated), east.catalog.get().remoteTopics(), Map.of()));
+        for (SimulatedSite site : List.of(north, harbor)) {
+            Map<String, RemoteTopic> copies = new HashMap<>(site.catalog.get().remoteTopics());
+            copies.compute(
+                    "east.orders", (name, copy) -> new RemoteTopic(recreated, name, copy.topicId(), 1, 1 << 20, true));
+            site.catalog.set(new TopicCatalog(true, site.catalog.get().exportedTopics(), copies, Map.of()));
+        }
+        mesh.advanceSeconds(10);
+    }
+
     private void deleteTopicAtNorth() {
         north.coordinator.commitOffset(GROUP, north.getPartition(ORIGIN), null);
         north.catalog.set(new TopicCatalog(true, Map.of(), north.catalog.get().remoteTopics(), Map.of()));

@@ -3,15 +3,9 @@ package io.sitemirror.worker.position;
 import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.topic.OriginTopic;
-import io.sitemirror.worker.topic.RemoteTopic;
-import io.sitemirror.worker.topic.TopicCatalog;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 /** Histories in which a missing seed or an undone deletion lets a group skip records. Each test is expected to fail. */
@@ -106,55 +100,6 @@ class OpenSeedBugsTest extends CommitScenario {
         mesh.advanceSeconds(10);
 
         expectSeedAtEast("unrelated-new-topic", "harbor.orders");
-    }
-
-    @Test
-    void deletionAtTheFormerSiteAfterAnIdleMoveKeepsThePosition() {
-        runConsumer(north, ORIGIN, 500);
-        east.joinGroup(GROUP, ORIGINS);
-        mesh.advanceSeconds(12);
-        east.leaveGroup(GROUP);
-        mesh.advanceSeconds(15);
-
-        deleteGroup(north);
-        mesh.advanceSeconds(20);
-
-        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(500);
-        expectFailure(
-                "cleanup-after-idle-move-loses-position",
-                "but was: -1L",
-                () -> assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(500));
-    }
-
-    @Test
-    void groupThatIsDeletedAfterARecreationKeepsNoOffsetInTheFormerIncarnation() {
-        runConsumer(north, "east", 500);
-        recreateTopicAtEast();
-
-        deleteGroup(north);
-        runConsumer(north, ORIGIN, 7);
-
-        assertPositions(7, 7, 7);
-        expectFailure(
-                "group-deletion-after-recreation-skips",
-                "but was: 500L",
-                () -> assertThat(harbor.fetchPosition(GROUP, "east")).isZero());
-    }
-
-    private void recreateTopicAtEast() {
-        east.coordinator.commitOffset(GROUP, east.getPartition("east"), null);
-        east.catalog.set(new TopicCatalog(true, Map.of(), east.catalog.get().remoteTopics(), Map.of()));
-        mesh.advanceSeconds(3);
-        OriginTopic recreated = new OriginTopic("east", "orders", new Uuid(2, 2), 1, Map.of());
-        east.catalog.set(new TopicCatalog(
-                true, Map.of("orders", recreated), east.catalog.get().remoteTopics(), Map.of()));
-        for (SimulatedSite site : List.of(north, harbor)) {
-            Map<String, RemoteTopic> copies = new HashMap<>(site.catalog.get().remoteTopics());
-            copies.compute(
-                    "east.orders", (name, copy) -> new RemoteTopic(recreated, name, copy.topicId(), 1, 1 << 20, true));
-            site.catalog.set(new TopicCatalog(true, site.catalog.get().exportedTopics(), copies, Map.of()));
-        }
-        mesh.advanceSeconds(10);
     }
 
     private void expectSeedAtEast(String slug, String topic) {

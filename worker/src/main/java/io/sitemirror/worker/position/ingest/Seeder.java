@@ -420,7 +420,11 @@ final class Seeder {
         }
         Uuid topicId = Objects.requireNonNull(state.getScope().topics().get(partition.topic()))
                 .originId();
-        Checkpoint former = findLowestWinner(position);
+        // A recreation at the origin removes no offset in a copy, so this one was removed from the group itself.
+        boolean restartsInCopy = position.isSeedDue()
+                && !reason.isInferred()
+                && !state.getScope().isOrigin(partition);
+        Checkpoint former = restartsInCopy ? null : findLowestWinner(position);
         CheckpointVersion version = state.createSeedVersion(position, reason.isInferred());
         position.setSeedRemoteOnly(reason == Reason.NAMESAKE);
         if (former != null
