@@ -43,6 +43,19 @@ tests:
         exp_samples:
           - {labels: '{}', value: 1}
 
+  - name: an origin alerts for its size limit, and a falling estimate of several days does not
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_unsent_size_margin_seconds{site="east",target="harbor"}', values: 3600-60x30}
+      - {series: 'sitemirror_unsent_size_margin_seconds{site="north",target="harbor"}', values: 500000-6000x30}
+      - {series: 'sitemirror_lag_seconds{site="harbor",origin="north"}', values: 0+60x30}
+      - {series: 'sitemirror_retention_margin_seconds{site="harbor",origin="north"}', values: 500000-6000x30}
+    promql_expr_test:
+      - expr: count by (site, origin) (ALERTS{alertname="SiteMirrorRetentionWillOvertakeBacklog",alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{site="harbor",origin="east"}', value: 1}
+
   - name: a shrinking backlog saturates the link without a retention alert
     interval: 1m
     input_series:

@@ -30,13 +30,19 @@ groups:
         expr: |
           min by (site, origin) (
             predict_linear((sitemirror_retention_margin_seconds < +Inf)[10m:], 12 * 3600)
-              and sitemirror_retention_margin_seconds < +Inf
+              and sitemirror_retention_margin_seconds < 12 * 3600
           ) < 0
             and max by (site, origin) (sitemirror_lag_seconds) > 60
+          or min by (site, origin) (
+            label_replace(
+              label_replace(sitemirror_unsent_size_margin_seconds, "origin", "$1", "site", "(.*)"),
+              "site", "$1", "target", "(.*)"
+            )
+          ) < 12 * 3600
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Within 12 hours {{ $labels.origin }} will delete records that {{ $labels.site }} lacks. Raise retention.ms or restore the flow."
+          summary: "Within 12 hours {{ $labels.origin }} will delete records that {{ $labels.site }} lacks. Raise retention.ms or retention.bytes, or restore the flow."
 
       - alert: SiteMirrorPartitionsBlocked
         expr: sum by (site, origin) (sitemirror_partitions_blocked) > 0

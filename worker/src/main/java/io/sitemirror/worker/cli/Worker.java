@@ -197,7 +197,8 @@ final class Worker {
                 shared.internalTopics(),
                 membership,
                 () -> missingCopies.adjustSample(sampler.get()));
-        WorkerReporter reporter = new WorkerReporter(progress::createSample, problems);
+        WorkerReporter reporter = new WorkerReporter(
+                () -> progress.createSample().withSizeMargins(shared.topics().getSizeMarginsMs()), problems);
         StatusService status = new StatusService(site, config, transport, membership, reporter);
         PositionsClient positions = new PositionsClient(transport, site, List.of(addresses.advertised()));
         operations.scheduleWithFixedDelay(reporter::recordSample, 0, 1, TimeUnit.SECONDS);

@@ -42,6 +42,7 @@ final class MetricsPage {
         page.addWorker(member && !report.problemCounts().containsKey("worker_group_unavailable"), report);
         StoredAges ages = report.current().storedAges();
         page.addFlows(report.current().flows(), ages == null ? Set.of() : ages.firstCopyOrigins());
+        page.addSizeMargins(report.current().sizeMarginsMs());
         page.addCheckpoints(report.current().checkpoints());
         page.addLinks(budgets, report.current().traffic());
         ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -87,7 +88,11 @@ final class MetricsPage {
     }
 
     private static double getMarginSeconds(FlowStatus flow, boolean firstCopy) {
-        long marginMs = Math.min(flow.retentionMarginMs(), firstCopy ? flow.recordMarginMs() : Long.MAX_VALUE);
+        return convertMarginToSeconds(
+                Math.min(flow.retentionMarginMs(), firstCopy ? flow.recordMarginMs() : Long.MAX_VALUE));
+    }
+
+    private static double convertMarginToSeconds(long marginMs) {
         return marginMs == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : marginMs / 1e3;
     }
 
@@ -114,8 +119,16 @@ final class MetricsPage {
                         flow -> getLagSeconds(flow, firstCopyOrigins.contains(flow.origin())))
                 .addGauge(
                         "retention_margin_seconds",
-                        "Smallest origin retention time minus lag or, in a first copy, the age of its next record. Records can be lost below 0.",
+                        "Smallest origin retention time, by retention.ms or estimated from retention.bytes, minus lag or, in a first copy, the age of its next record. Records can be lost below 0.",
                         flow -> getMarginSeconds(flow, firstCopyOrigins.contains(flow.origin())));
+    }
+
+    private void addSizeMargins(Map<String, Long> marginsMs) {
+        new Series<>(marginsMs.entrySet(), entry -> Labels.of("target", entry.getKey()))
+                .addGauge(
+                        "unsent_size_margin_seconds",
+                        "Estimated time until retention.bytes deletes records that a disconnected site lacks. Only the leader exports it.",
+                        entry -> convertMarginToSeconds(entry.getValue()));
     }
 
     private void addCheckpoints(List<CheckpointStatus> checkpoints) {

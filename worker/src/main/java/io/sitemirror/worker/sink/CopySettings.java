@@ -8,16 +8,23 @@ import io.sitemirror.worker.topic.RemoteTopic;
  * What the catalog and the configuration say about one copy.
  *
  * @param retentionMs the origin topic's retention time, or {@link Long#MAX_VALUE} if it is unlimited
+ * @param retentionBytes its size limit, or {@link Long#MAX_VALUE} if it is unlimited
  * @param tombstoneRetentionMs its {@code delete.retention.ms}, or {@link Long#MAX_VALUE} if it is not compacted
  */
 record CopySettings(
-        RemoteTopic topic, boolean paused, StartPosition start, long retentionMs, long tombstoneRetentionMs) {
+        RemoteTopic topic,
+        boolean paused,
+        StartPosition start,
+        long retentionMs,
+        long retentionBytes,
+        long tombstoneRetentionMs) {
     static CopySettings create(RemoteTopic topic, boolean paused, StartPosition start) {
         return new CopySettings(
                 topic,
                 paused || topic.aclsMissing(),
                 start,
                 topic.origin().getRetentionMs(),
+                topic.origin().getRetentionBytes(),
                 CopyRetention.getTombstoneRetentionMs(topic.origin()));
     }
 

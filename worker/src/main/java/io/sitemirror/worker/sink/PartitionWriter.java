@@ -24,6 +24,7 @@ import io.sitemirror.worker.sink.fence.FenceScan;
 import io.sitemirror.worker.sink.fence.FenceScope;
 import io.sitemirror.worker.sink.fence.FencedLog;
 import io.sitemirror.worker.sink.fence.PartitionTakeover;
+import io.sitemirror.worker.sink.fence.PendingRecords;
 import io.sitemirror.worker.sink.fence.ProducerSession;
 import io.sitemirror.worker.sink.status.FlowCounters;
 import io.sitemirror.worker.sink.status.PartitionProblems;
@@ -83,6 +84,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private final PartitionAppender appender;
     private final PartitionProblems problems;
     private final RecordQueue queue;
+    private final OriginRetention originRetention = new OriginRetention();
     private final Backoff backoff = new Backoff(INITIAL_BACKOFF, MAX_RESUBSCRIBE_BACKOFF);
     private CopySettings settings;
     private FaultBoundary boundary;
@@ -135,6 +137,11 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     RecordQueue getQueue() {
         return queue;
+    }
+
+    /** Returns for how long the origin retains a record, or {@link Long#MAX_VALUE} if that is unlimited. */
+    long estimateRetentionMs() {
+        return originRetention.estimateRetentionMs(settings, queue);
     }
 
     boolean isEnabled() {
@@ -282,9 +289,11 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     }
 
     @Override
-    public void onRecordsAppended(ProduceBatch batch, long baseOffset) {
+    public void onRecordsAppended(PendingRecords records, ProduceBatch batch, long baseOffset) {
+        long previousOffset = queue.getCopiedOffset();
         PartitionRecorder recorder = getOpenCopy().recorder();
         RecordFingerprint lastRecord = queue.acknowledgeRecords(batch.recordCount(), baseOffset, recorder, counters);
+        originRetention.addBatch(previousOffset, queue.getCopiedOffset(), records.estimateOriginSize());
         acknowledgedEndOffset = baseOffset + batch.recordCount();
         recorder.recordLastRecord(
                 acknowledgedEndOffset - 1,

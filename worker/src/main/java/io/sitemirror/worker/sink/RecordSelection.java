@@ -52,6 +52,9 @@ final class RecordSelection implements PendingRecords {
     private boolean hasRecordWithoutTimestamp;
     private long maxTimestamp = -1;
 
+    /** Another thread may encode the batch. */
+    private volatile int encodedSize;
+
     /** Creates a selection of up to {@code maxSize} bytes before compression, or of one larger record. */
     RecordSelection(int maxSize, Merging merging) {
         this.merging = merging;
@@ -112,6 +115,11 @@ final class RecordSelection implements PendingRecords {
     }
 
     @Override
+    public long estimateOriginSize() {
+        return (long) encodedSize * (size - recordCount * ORIGIN_HEADER_SIZE) / size;
+    }
+
+    @Override
     public int getRecordCount() {
         return recordCount;
     }
@@ -166,7 +174,9 @@ final class RecordSelection implements PendingRecords {
                 encodeRecord(range.records().get(index), batch);
             }
         }
-        return batch.buildBytes();
+        ByteBuffer bytes = batch.buildBytes();
+        encodedSize = bytes.remaining();
+        return bytes;
     }
 
     private void encodeRecord(OriginRecord record, ProduceBatch.Builder batch) {

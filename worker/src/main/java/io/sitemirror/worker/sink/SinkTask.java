@@ -257,12 +257,13 @@ final class SinkTask {
                 long lagMs = Math.max(0, nowNanos - partition.getQueue().getCaughtUpNanos()) / 1_000_000;
                 boolean expected = partition.isEnabled()
                         || (settings.paused() && settings.topic().exported());
-                if (settings.retentionMs() != Long.MAX_VALUE && expected) {
-                    retentionMarginMs = Math.min(retentionMarginMs, settings.retentionMs() - lagMs);
+                long retentionMs = partition.estimateRetentionMs();
+                if (retentionMs != Long.MAX_VALUE && expected) {
+                    retentionMarginMs = Math.min(retentionMarginMs, retentionMs - lagMs);
                     if (!partition.getQueue().hasCaughtUp()) {
                         recordMarginMs = Math.min(
                                 recordMarginMs,
-                                settings.retentionMs() - partition.getQueue().getRecordAgeMs(nowMs));
+                                retentionMs - partition.getQueue().getRecordAgeMs(nowMs));
                     }
                 }
                 if (expected) {

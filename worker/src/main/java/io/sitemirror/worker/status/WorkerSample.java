@@ -3,12 +3,14 @@ package io.sitemirror.worker.status;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The counters and gauges of one worker at {@code uptimeMs}.
  *
  * @param storedAges null until the worker has its assignment and the stored times, and from earlier releases
+ * @param sizeMarginsMs by disconnected site, the time until {@code retention.bytes} deletes local records that it lacks
  */
 public record WorkerSample(
         long uptimeMs,
@@ -16,7 +18,18 @@ public record WorkerSample(
         List<CheckpointStatus> checkpoints,
         List<PeerTraffic> traffic,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<UnsentStatus> unsent,
-        @Nullable StoredAges storedAges) {
+        @Nullable StoredAges storedAges,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> sizeMarginsMs) {
+    public WorkerSample(
+            long uptimeMs,
+            List<FlowStatus> flows,
+            List<CheckpointStatus> checkpoints,
+            List<PeerTraffic> traffic,
+            List<UnsentStatus> unsent,
+            @Nullable StoredAges storedAges) {
+        this(uptimeMs, flows, checkpoints, traffic, unsent, storedAges, Map.of());
+    }
+
     public WorkerSample(
             long uptimeMs,
             List<FlowStatus> flows,
@@ -24,5 +37,9 @@ public record WorkerSample(
             List<PeerTraffic> traffic,
             List<UnsentStatus> unsent) {
         this(uptimeMs, flows, checkpoints, traffic, unsent, null);
+    }
+
+    public WorkerSample withSizeMargins(Map<String, Long> marginsMs) {
+        return new WorkerSample(uptimeMs, flows, checkpoints, traffic, unsent, storedAges, marginsMs);
     }
 }

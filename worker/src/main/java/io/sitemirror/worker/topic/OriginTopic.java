@@ -17,12 +17,20 @@ public record OriginTopic(String site, String name, Uuid topicId, int partitionC
 
     /** Returns the retention time, or {@link Long#MAX_VALUE} if it is unlimited. */
     public long getRetentionMs() {
+        return getRetentionLimit(TopicConfig.RETENTION_MS_CONFIG);
+    }
+
+    /** Returns the size limit of a partition, or {@link Long#MAX_VALUE} if it is unlimited. */
+    public long getRetentionBytes() {
+        return getRetentionLimit(TopicConfig.RETENTION_BYTES_CONFIG);
+    }
+
+    private long getRetentionLimit(String configName) {
         // The value comes from another site and stays in the catalog, so an exception would recur at each start.
-        long retentionMs = NumberUtils.toLong(
-                configs.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1").strip(), -1);
+        long limit = NumberUtils.toLong(configs.getOrDefault(configName, "-1").strip(), -1);
         boolean deletes = configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE)
                 .contains(TopicConfig.CLEANUP_POLICY_DELETE);
-        return deletes && retentionMs >= 0 ? retentionMs : Long.MAX_VALUE;
+        return deletes && limit >= 0 ? limit : Long.MAX_VALUE;
     }
 
     public static boolean isCompactionPolicy(String cleanupPolicy) {

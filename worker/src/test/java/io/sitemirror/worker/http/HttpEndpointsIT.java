@@ -46,23 +46,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HttpEndpointsIT {
     private static final WorkerInfo SELF = new WorkerInfo(new HostPort("127.0.0.1", 13), 1);
     private static final WorkerSample SAMPLE = new WorkerSample(
-            1_000,
-            List.of(new FlowStatus(
-                    "north",
-                    3_000,
-                    2_999,
-                    1,
-                    7,
-                    7_000,
-                    123_456,
-                    0,
-                    42_000,
-                    false,
-                    Long.MAX_VALUE,
-                    new CatchUpStatus(1, 32_000, 0))),
-            List.of(new CheckpointStatus("north", 20, 3, 0, 9, 800, true)),
-            List.of(new PeerTraffic("north", "records", 2, 10, 20)),
-            List.of());
+                    1_000,
+                    List.of(new FlowStatus(
+                            "north",
+                            3_000,
+                            2_999,
+                            1,
+                            7,
+                            7_000,
+                            123_456,
+                            0,
+                            42_000,
+                            false,
+                            Long.MAX_VALUE,
+                            new CatchUpStatus(1, 32_000, 0))),
+                    List.of(new CheckpointStatus("north", 20, 3, 0, 9, 800, true)),
+                    List.of(new PeerTraffic("north", "records", 2, 10, 20)),
+                    List.of())
+            .withSizeMargins(Map.of("east", 60_000L));
 
     private final ProblemRegistry problems = new ProblemRegistry();
     private final Membership membership = new StaticMembership("harbor", SELF);

@@ -2,7 +2,6 @@ package io.sitemirror.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -48,10 +47,7 @@ class FlowSummaryTest extends SinkScenario {
 
         long marginMs = worker.task().getStatus().get(0).retentionMarginMs();
 
-        KnownBug.expectFailure(
-                "retention-alert-ignores-size-limit",
-                "to be less than or equal to",
-                () -> assertThat(marginMs).isLessThanOrEqualTo(10_000));
+        assertThat(marginMs).isBetween(7_000L, 10_000L);
     }
 
     /** The retention is 60 s, and the second record is too large for the copy. */

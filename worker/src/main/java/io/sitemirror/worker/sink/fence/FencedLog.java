@@ -68,7 +68,7 @@ public final class FencedLog implements AppendListener {
     /** Each operation ends with {@link #onIdle}, {@link #onFailure} or the end of the session. */
     public interface Listener {
         /** The pending batch is in the log. {@link #onIdle} follows. */
-        void onRecordsAppended(ProduceBatch batch, long baseOffset);
+        void onRecordsAppended(PendingRecords records, ProduceBatch batch, long baseOffset);
 
         /**
          * All records below {@code endOffset} have been reported; {@code leaderEpoch} is at most that of the last
@@ -443,14 +443,15 @@ public final class FencedLog implements AppendListener {
 
     private void completeBatch(long baseOffset) {
         ProduceBatch batch = requireNonNull(pendingBatch);
-        newestEntryNanos = scheduler.getNanoTime() - getNewestEntryAgeNanos(requireNonNull(pendingRecords));
+        PendingRecords records = requireNonNull(pendingRecords);
+        newestEntryNanos = scheduler.getNanoTime() - getNewestEntryAgeNanos(records);
         pendingBatch = null;
         pendingRecords = null;
         sequenceShared = false;
         outcomeUnknown = false;
         nextSequence = batch.getNextSequence();
         copiedEndOffset = baseOffset + batch.recordCount();
-        listener.onRecordsAppended(batch, baseOffset);
+        listener.onRecordsAppended(records, batch, baseOffset);
     }
 
     private boolean isBackfilling() {

@@ -10,6 +10,9 @@ public interface PendingRecords {
 
     long getMaxTimestamp();
 
+    /** Returns about the stored size in bytes without the origin headers, once the batch has been encoded. */
+    long estimateOriginSize();
+
     /** Returns whether a record has a negative timestamp, which Kafka takes for none. */
     boolean hasRecordWithoutTimestamp();
 

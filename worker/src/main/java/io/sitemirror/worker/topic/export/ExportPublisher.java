@@ -11,9 +11,9 @@ import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCodec;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -28,7 +28,7 @@ public final class ExportPublisher {
 
     private static final int MAX_TOPICS_PER_MESSAGE = 1_000;
 
-    private final Set<Subscriber> subscribers = new LinkedHashSet<>();
+    private final Set<Subscriber> subscribers = new CopyOnWriteArraySet<>();
     private @Nullable Function<String, SiteExports> exportsByTarget;
 
     public ExportPublisher(Transport transport, Executor executor) {
@@ -39,6 +39,13 @@ public final class ExportPublisher {
     public void publishExports(@Nullable Function<String, SiteExports> newExportsByTarget) {
         exportsByTarget = newExportsByTarget;
         List.copyOf(subscribers).forEach(Subscriber::onWritable);
+    }
+
+    /** Returns the sites whose leader is connected. Any thread may call this method. */
+    public Set<String> getConnectedSites() {
+        return subscribers.stream()
+                .map(subscriber -> subscriber.connection.getPeerSite())
+                .collect(Collectors.toSet());
     }
 
     private static ExportUpdate.Builder encodeTopics(List<OriginTopic> topics) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 import org.slf4j.Logger;
@@ -55,5 +56,14 @@ final class RecordSizeSampler {
     /** Returns the last result of {@code TopicAdmin.measureRecordSizes}. */
     Map<String, List<Long>> getSizes() {
         return sizes;
+    }
+
+    /** Returns the last known end offsets of the size-limited partitions. */
+    Map<TopicPartition, Long> getEndOffsets() {
+        return bursts.getEndOffsets();
+    }
+
+    void discardEndOffsets() {
+        bursts.clear();
     }
 }

@@ -62,6 +62,8 @@ public final class TopicManager implements AutoCloseable {
     private final List<Cancellable> observers = new ArrayList<>();
     private final RecordSizeSampler recordSizes;
     private final PurgeMonitor purges;
+    private final SizeMarginEstimator sizeMargins = new SizeMarginEstimator();
+    private volatile Map<String, Long> sizeMarginsMs = Map.of();
 
     /** The exports other than topics; null until this worker, as the leader, has tried to read the ACLs. */
     private volatile @Nullable SiteExports leaderExports;
@@ -122,6 +124,11 @@ public final class TopicManager implements AutoCloseable {
         return subscriptions.getExports();
     }
 
+    /** Returns, as the leader, the last result of {@link SizeMarginEstimator#updateMargins}. Thread-safe. */
+    public Map<String, Long> getSizeMarginsMs() {
+        return sizeMarginsMs;
+    }
+
     @Override
     public void close() {
         observers.forEach(Cancellable::cancel);
@@ -177,6 +184,9 @@ public final class TopicManager implements AutoCloseable {
             reconcileSite();
         } else {
             setLeaderExports(null);
+            recordSizes.discardEndOffsets();
+            sizeMargins.clear();
+            sizeMarginsMs = Map.of();
         }
         context.problems().finishCycle();
     }
@@ -206,8 +216,24 @@ public final class TopicManager implements AutoCloseable {
         discovery.applyListing(listing);
         if (isLeader()) {
             copyReconciler.reconcileCopies(exports, aclResult.lacksAcls());
-            recordSizes.refreshSizes(context.store().getCatalog().get().exportedTopics());
+            measureSizes();
         }
+    }
+
+    private void measureSizes() {
+        Map<String, OriginTopic> topics = context.store().getCatalog().get().exportedTopics();
+        MirrorConfig config = context.config().get();
+        recordSizes.refreshSizes(topics);
+        sizeMarginsMs = sizeMargins.updateMargins(
+                topics,
+                recordSizes.getEndOffsets(),
+                recordSizes.getSizes(),
+                name -> config.sites().keySet().stream()
+                        .filter(target ->
+                                !target.equals(context.site()) && config.hasFlow(context.site(), target, name))
+                        .toList(),
+                publisher.getConnectedSites(),
+                context.nanoClock().getAsLong());
     }
 
     private void setLeaderExports(@Nullable SiteExports exports) {

@@ -18,6 +18,7 @@ final class WriteBurstDetector {
 
     private final Map<TopicPartition, Long> baseOffsets = new HashMap<>();
     private final Map<TopicPartition, KafkaFuture<ListOffsetsResultInfo>> lookups = new HashMap<>();
+    private final Map<TopicPartition, Long> endOffsets = new HashMap<>();
     private final TopicAdmin admin;
 
     WriteBurstDetector(TopicAdmin admin) {
@@ -30,6 +31,7 @@ final class WriteBurstDetector {
         for (Map.Entry<TopicPartition, KafkaFuture<ListOffsetsResultInfo>> lookup : lookups.entrySet()) {
             if (lookup.getValue().isDone() && !lookup.getValue().isCompletedExceptionally()) {
                 long endOffset = TopicAdmin.getResult(lookup.getValue()).offset();
+                endOffsets.put(lookup.getKey(), endOffset);
                 if (endOffset - baseOffsets.merge(lookup.getKey(), endOffset, Math::min) >= BURST_OFFSET_COUNT) {
                     baseOffsets.put(lookup.getKey(), endOffset);
                     burst = true;
@@ -42,11 +44,23 @@ final class WriteBurstDetector {
         return burst;
     }
 
+    /** Discards the end offsets, which would be outdated at the next poll. */
+    void clear() {
+        lookups.clear();
+        endOffsets.clear();
+    }
+
+    /** Returns the last known end offsets of the polled partitions. */
+    Map<TopicPartition, Long> getEndOffsets() {
+        return endOffsets;
+    }
+
     private void startLookups(Map<String, OriginTopic> topics) {
         Set<TopicPartition> partitions = new HashSet<>();
         topics.forEach((name, topic) -> IntStream.range(0, topic.partitionCount())
                 .forEach(index -> partitions.add(new TopicPartition(name, index))));
         baseOffsets.keySet().retainAll(partitions);
+        endOffsets.keySet().retainAll(partitions);
         lookups.clear();
         if (!partitions.isEmpty()) {
             ListOffsetsResult result = admin.requestEndOffsets(partitions);
