@@ -48,8 +48,6 @@ final class ConfigBinder {
                 BitRate::parse,
                 Duration.class,
                 ConfigBinder::parseDuration,
-                NamePattern.class,
-                NamePattern::new,
                 StartPosition.class,
                 StartPosition::parse);
     }
@@ -83,7 +81,7 @@ final class ConfigBinder {
                             bindValue(value, arguments[1], setting)));
             return Collections.unmodifiableMap(map);
         }
-        if (!scalarParsers.containsKey(type)) {
+        if (!scalarParsers.containsKey(type) && !type.equals(NamePattern.class)) {
             return bindRecord(node, (Class<?>) type);
         }
         if (type.equals(NamePattern.class)) {
@@ -93,6 +91,12 @@ final class ConfigBinder {
             String text = placeholders.expand(node.getText().strip());
             if (setting.topicPattern()) {
                 TopicPatterns.validatePattern(text);
+            }
+            if (type.equals(NamePattern.class)) {
+                return new NamePattern(
+                        text,
+                        new Placeholders(placeholders.directory(), null)
+                                .expand(node.getText().strip()));
             }
             return setting.siteReference() ? MirrorConfig.findSite(text, siteNames) : parseScalar(text, type);
         });

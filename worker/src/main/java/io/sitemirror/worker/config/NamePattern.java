@@ -9,9 +9,27 @@ public final class NamePattern {
     private static final long LARGE_STACK_BYTES = 512L << 20;
 
     private final Pattern pattern;
+    private final String text;
+    private final String template;
 
     public NamePattern(String expression) {
-        pattern = Pattern.compile(expression, Pattern.DOTALL);
+        this(expression, expression);
+    }
+
+    /** {@code template} is {@code expression} before the expansion of the local site's name. */
+    NamePattern(String expression, String template) {
+        this(Pattern.compile(expression, Pattern.DOTALL), expression, template);
+    }
+
+    private NamePattern(Pattern pattern, String text, String template) {
+        this.pattern = pattern;
+        this.text = text;
+        this.template = template;
+    }
+
+    /** Returns this pattern with a text that is equal at all sites. */
+    public NamePattern toTemplate() {
+        return new NamePattern(pattern, template, template);
     }
 
     /** A repeated group recurses for each repetition, so a long name may be matched on a thread with a larger stack. */
@@ -43,6 +61,6 @@ public final class NamePattern {
 
     @Override
     public String toString() {
-        return pattern.pattern();
+        return text;
     }
 }

@@ -1,9 +1,12 @@
 package io.sitemirror.worker.coordination;
 
+import io.sitemirror.worker.config.CopyOverride;
 import io.sitemirror.worker.config.FlowConfig;
 import io.sitemirror.worker.config.GroupsConfig;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.config.ReplicationConfig;
+import io.sitemirror.worker.config.TopicRule;
 import io.sitemirror.worker.config.TopicsConfig;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -16,6 +19,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Digests of the configuration sections on which all sites must agree. Addresses, Kafka client properties and TLS
@@ -43,11 +47,11 @@ final class ConfigDigests {
                 "links",
                 computeDigest(links),
                 createKey("flows", FlowConfig.class),
-                computeDigest(String.valueOf(config.flows())),
+                computeDigest(String.valueOf(convertFlows(config.flows()))),
                 createKey("topics", TopicsConfig.class),
-                computeDigest(config.topics()),
+                computeDigest(convertTopics(config.topics())),
                 createKey("groups", GroupsConfig.class),
-                computeDigest(config.groups()),
+                computeDigest(convertGroups(config.groups())),
                 createKey("replication", ReplicationConfig.class),
                 computeDigest(config.replication()));
     }
@@ -60,6 +64,43 @@ final class ConfigDigests {
                 .map(section -> StringUtils.substringBefore(section, '/'))
                 .sorted()
                 .toList();
+    }
+
+    /** Replaces the patterns that may contain the local site's name by templates. Both ends of a flow apply an inclusion, so it may not. */
+    private static TopicsConfig convertTopics(TopicsConfig topics) {
+        return new TopicsConfig(
+                topics.include(),
+                convertPatterns(topics.exclude()),
+                topics.rules().stream()
+                        .map(rule -> new TopicRule(
+                                rule.pattern().toTemplate(), rule.priority(), rule.paused(), rule.start()))
+                        .toList(),
+                topics.overrides().stream()
+                        .map(override ->
+                                new CopyOverride(override.pattern().toTemplate(), override.sites(), override.configs()))
+                        .toList());
+    }
+
+    private static GroupsConfig convertGroups(GroupsConfig groups) {
+        return new GroupsConfig(
+                groups.include(),
+                convertPatterns(groups.exclude()),
+                groups.owners(),
+                groups.maxOverlap(),
+                groups.latest());
+    }
+
+    private static @Nullable List<FlowConfig> convertFlows(@Nullable List<FlowConfig> flows) {
+        return flows == null
+                ? null
+                : flows.stream()
+                        .map(flow ->
+                                new FlowConfig(flow.from(), flow.to(), flow.include(), convertPatterns(flow.exclude())))
+                        .toList();
+    }
+
+    private static List<NamePattern> convertPatterns(List<NamePattern> patterns) {
+        return patterns.stream().map(NamePattern::toTemplate).toList();
     }
 
     private static String createKey(String section, Class<?> type) {

@@ -3,10 +3,17 @@ package io.sitemirror.worker.coordination;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.config.ConfigReader;
 import io.sitemirror.worker.testing.TestConfigs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConfigDigestsTest {
     @Test
@@ -19,5 +26,34 @@ class ConfigDigestsTest {
 
         assertThat(ConfigDigests.findDifferences(local, firstRelease)).isEmpty();
         assertThat(ConfigDigests.findDifferences(firstRelease, local)).isEmpty();
+    }
+
+    /** A target applies its own filter too, so no topic would pass an inclusion that differs. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "topics: {exclude: ['${site}-local']} | 0",
+                "topics: {rules: [{pattern: '${site}-local', paused: true}]} | 0",
+                "topics: {overrides: [{pattern: '${site}-local', configs: {retention.ms: 1000}}]} | 0",
+                "groups: {exclude: ['${site}-local']} | 0",
+                "flows: [{from: north, to: east, exclude: ['${site}-local']}] | 0",
+                "topics: {include: ['${site}-orders']} | 1",
+                "groups: {owners: [{pattern: billing, site: '${site}'}]} | 1"
+            })
+    void siteNameIsAMismatchOnlyWhereSitesMustAgree(String section, int expectedCount, @TempDir Path directory)
+            throws IOException {
+        Path file = Files.writeString(directory.resolve("sitemirror.yaml"), """
+   sites:
+     north: {bootstrap.servers: '127.0.0.1:1', workers: ['127.0.0.1:2']}
+     east: {bootstrap.servers: '127.0.0.1:3', workers: ['127.0.0.1:4']}
+   tls: {enabled: false}
+   """ + section);
+
+        assertThat(ConfigDigests.findDifferences(
+                        ConfigDigests.computeDigests(ConfigReader.read(file, "north")),
+                        ConfigDigests.computeDigests(ConfigReader.read(file, "east"))))
+                .hasSize(expectedCount);
     }
 }
