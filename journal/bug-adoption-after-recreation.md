@@ -33,7 +33,13 @@ The first margin was 5 s, and an independent test got duplicates from a producer
 **A reloaded origin.** After a clean stop, the record at the progress is the last adopted one. If others follow it and `start` is `earliest`, the key and value at offset 0 of both logs must be equal too, or the origin's must be among the adopted ones
 (`copiesAReloadedOriginFromItsStartIfItsFirstRecordWasNotAdopted`). The topic of a killed MirrorMaker 2 that had started at `latest` is thus copied again unless `start` says so.
 Its logs equal those of the reloaded origin, so that trades a silent loss for reported duplicates (`continuesAfterAKilledMirrorMakerThatStartedLate` is expected to fail).
+That needs an origin that still has its offset 0 (`continuesAfterAKillIfTheOriginsFirstRecordsHaveExpired`).
+The time of the progress separates the two if MirrorMaker 2 was current: it lies between the timestamps of the last record below the progress and the next one, plus 1 s, and later records were adopted.
+A reload shifts that pair away from it. Such a topic now continues (`continuesAfterAKillIfTheProgressWasStoredBetweenItsTwoRecords`, which failed before). Cost: a reload after a kill goes unnoticed if it shifts the same records by less than 1 s.
 A first version also compared the timestamps, and failed `continuesIfTheCopyHasDeletedARecordWithALaterTimestamp`.
+
+**Emptied topics cannot be decided.** The progress 200 was stored at time T, and the remote topic is empty. In one history the origin's offset 199 was copied before T. In the other the origin was recreated after T.
+A producer may give that record any timestamp in either, so all logs can be equal, and the first needs offset 200 but the second offset 0. Workers choose by that timestamp, and are wrong if it is old in the second history or over an hour ahead in the first.
 
 **What remains.** Kafka stores no creation time of a topic, and the progress has no topic ID, so workers rely on the records. A new origin with old timestamps and an emptied remote topic
 equal an old origin that retains longer than its remote topic. A reloaded origin whose records below the progress end like the adopted ones equals an origin that MirrorMaker 2 copied from a later offset.

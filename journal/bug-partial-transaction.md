@@ -1,8 +1,17 @@
 # A copy can hold a part of a transaction
 
-Open by design. Found by reading the documents. If a site goes dark, the copies of one transaction's partitions can end before and after it. The rest arrives when the site returns.
+Unavoidable; no fix was attempted. Found by reading the documents, which promise atomicity only per partition.
+If a site goes dark, the copies of one transaction's partitions can end before and after it. The rest arrives when the site returns.
 
-Each partition is copied by itself, by different workers, and without transactions, so that no record is duplicated for `read_uncommitted` consumers.
-An origin's log does not name a transaction's other partitions either.
-Appends to two partitions are never atomic for those consumers, so no fix exists for them. For `read_committed`, one would need a single owner for all partitions of a transaction, and their list from `__transaction_state`;
-its aborted attempts would then break P2 at the other isolation level. No fix was attempted. `OpenRecordBugsTest.copiesHoldAllOrNoneOfATransaction` is expected to fail.
+Partition 0 has a committed record, partition 1's leader fails, and the whole site fails a minute later.
+
+| History | Required result |
+|---|---|
+| The transaction wrote only to partition 0 | The record is copied (P2) |
+| It also wrote to partition 1, which no worker has read | The record is withheld |
+
+Every log that a worker can read is equal in both. A partition's log does not name a transaction's other partitions. Only `__transaction_state` does, until compaction,
+and the documented ACLs allow neither reading it nor describing an application's transactions.
+Even with that list, appends to two partitions are never atomic for `read_uncommitted`, and transactions at the target would duplicate their aborted attempts for it.
+
+`OpenRecordBugsTest.copiesHoldAllOrNoneOfATransaction` is expected to fail.

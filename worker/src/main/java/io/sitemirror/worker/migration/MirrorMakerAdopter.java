@@ -129,7 +129,8 @@ public final class MirrorMakerAdopter implements CopyAdopter {
                     prefix.originEnd(),
                     maxTimestamp < 0 && progressMs >= 0
                             ? progressMs + BrokerTargetCluster.MAX_CLOCK_SKEW.toMillis()
-                            : maxTimestamp);
+                            : maxTimestamp,
+                    progressMs);
         });
         return Map.copyOf(prefixes);
     }

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class MirrorMakerAdopterTest implements TargetCluster {
     private static final OriginTopic ORDERS = new OriginTopic("north", "orders", Uuid.ONE_UUID, 2, Map.of());
     private static final Decision ADOPTED =
-            new Adopted(Map.of(0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 5_000)));
+            new Adopted(Map.of(0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 5_000, 20_000)));
 
     private final LogOffsets[] logs = {new LogOffsets(0, 10, 10), new LogOffsets(0, 0, 0)};
     private final StoredProgress progress = new StoredProgress("north", "MirrorSourceConnector");
@@ -117,8 +117,8 @@ class MirrorMakerAdopterTest implements TargetCluster {
         logs[0] = new LogOffsets(10, 10, 10);
         maxTimestamp = -1;
         assertThat(inspectTwice())
-                .isEqualTo(new Adopted(
-                        Map.of(0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 3_620_000))));
+                .isEqualTo(new Adopted(Map.of(
+                        0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 3_620_000, 20_000))));
     }
 
     @Override

@@ -226,6 +226,35 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
                         .noneMatch(header -> header.offset() >= 100 && header.offset() < 200));
     }
 
+    /** It copied from offset 100 on, stored the progress 200 at {@code progressTimestamp}, and was killed at offset 202. */
+    @ParameterizedTest
+    @CsvSource({"5000, 2", "10500, 2", "20000, 202", "30000, 202", "99, 202"})
+    void continuesAfterAKillIfTheProgressWasStoredBetweenItsTwoRecords(long progressTimestamp, int expectedCount) {
+        origin.appendRecords(createEarlierRecords(100));
+        origin.appendRecords(createRecords(99, 100));
+        for (long timestamp : List.of(101L, 10_000L, 30_000L)) {
+            origin.appendRecords(createRecords(1, timestamp));
+            copy.appendRecords(createRecords(1, timestamp));
+        }
+        setPrefix(203, 30_000, progressTimestamp);
+
+        runSink();
+
+        assertThat(target.getCopiedHeaders(0)).hasSize(expectedCount);
+    }
+
+    @Test
+    void continuesAfterAKillIfTheOriginsFirstRecordsHaveExpired() {
+        origin.appendRecords(createEarlierRecords(100));
+        origin.appendRecords(createRecords(200, 100));
+        origin.deleteRecordsBefore(50);
+
+        runSink();
+
+        assertThat(target.getCopiedHeaders(0)).hasSize(100);
+        assertThat(target.problems.getProblems()).isEmpty();
+    }
+
     @Test
     void continuesIfOnlyTheOriginRetainsItsFirstRecord() {
         origin.appendRecords(createEarlierRecords(1));
@@ -258,9 +287,13 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
     }
 
     private void setPrefix(long copyEndOffset, long maxTimestamp) {
+        setPrefix(copyEndOffset, maxTimestamp, -1);
+    }
+
+    private void setPrefix(long copyEndOffset, long maxTimestamp, long progressTimestamp) {
         RemoteTopic topic = target.catalog.get().remoteTopics().get(SinkFixture.COPY);
-        AdoptedPrefix prefix =
-                new AdoptedPrefix(copyEndOffset, topic.adoptedPrefixes().get(0).originEnd(), maxTimestamp);
+        AdoptedPrefix prefix = new AdoptedPrefix(
+                copyEndOffset, topic.adoptedPrefixes().get(0).originEnd(), maxTimestamp, progressTimestamp);
         target.catalog.set(new TopicCatalog(
                 true, Map.of(), Map.of(topic.name(), topic.withAdoptedPrefixes(Map.of(0, prefix))), Map.of()));
     }

@@ -18,6 +18,9 @@ import org.apache.kafka.common.KafkaException;
 final class AdoptedRecordSearch implements LogListener, Cancellable {
     private static final long FIRST_WINDOW_OFFSET_COUNT = 100;
 
+    /** A current MirrorMaker 2 has copied a record within this time. */
+    private static final long MAX_COPY_DELAY_MS = 1_000;
+
     private final SearchScope scope;
     private final AdoptedPrefix prefix;
     private final OriginRecord expected;
@@ -34,6 +37,11 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
     private boolean recordFound;
     private boolean laterRecordFound;
 
+    /** The timestamp of the record after the found one or, until that is read, after the current window. */
+    private long nextTimestamp = -1;
+
+    private long windowFirstTimestamp = -1;
+
     /** {@code onResult} receives true only if the prefix has records, and shows that it never had {@code expected}. */
     AdoptedRecordSearch(SearchScope scope, AdoptedPrefix prefix, OriginRecord expected, Consumer<Boolean> onResult) {
         this.scope = scope;
@@ -46,6 +54,14 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
     /** Returns whether the prefix continues after the record, which it does not after a clean stop of MirrorMaker 2. */
     boolean hasLaterRecord() {
         return laterRecordFound || (recordFound && laterWindowsRecordCount > 0);
+    }
+
+    /** Returns whether the progress was stored between the record and the next one, and the prefix continues after that time, as after a kill. */
+    boolean matchesProgressTime() {
+        long progressTimestamp = prefix.progressTimestamp();
+        return progressTimestamp >= Math.max(0, expected.timestamp())
+                && progressTimestamp < nextTimestamp + MAX_COPY_DELAY_MS
+                && progressTimestamp < prefix.maxTimestamp();
     }
 
     @Override
@@ -84,6 +100,7 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
         cursor.cancel();
         windowEndOffset = endOffset;
         laterWindowsRecordCount = recordCount;
+        nextTimestamp = windowFirstTimestamp;
         windowStartOffset =
                 Math.max(0, endOffset - Math.max(FIRST_WINDOW_OFFSET_COUNT, prefix.copyEndOffset() - endOffset));
         cursor = scope.reader()
@@ -98,8 +115,13 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
             for (LogRecord record = records.readNext();
                     record != null && record.offset() < windowEndOffset;
                     record = records.readNext()) {
-                recordCount++;
-                laterRecordFound |= recordFound;
+                if (recordCount++ == laterWindowsRecordCount) {
+                    windowFirstTimestamp = record.timestamp();
+                }
+                if (recordFound && !laterRecordFound) {
+                    laterRecordFound = true;
+                    nextTimestamp = record.timestamp();
+                }
                 if (Objects.equals(record.key(), expected.key())) {
                     newerValueFound |= record.key() != null && record.timestamp() > expected.timestamp();
                     if (Objects.equals(record.value(), expected.value())) {

@@ -42,7 +42,10 @@ public final class AdoptionProbe implements Cancellable {
     }
 
     private void onLastRecordSearched(boolean absent) {
-        if (startsAtEarliest && operation instanceof AdoptedRecordSearch search && search.hasLaterRecord()) {
+        if (startsAtEarliest
+                && operation instanceof AdoptedRecordSearch search
+                && search.hasLaterRecord()
+                && !search.matchesProgressTime()) {
             operation = new FirstRecord();
         } else {
             reportResult(absent);

@@ -180,7 +180,8 @@ final class CatalogCodec {
                         .setPartition(index)
                         .setCopyEndOffset(prefix.copyEndOffset())
                         .setOriginEndOffset(prefix.originEnd().offset())
-                        .setMaxTimestamp(prefix.maxTimestamp()));
+                        .setMaxTimestamp(prefix.maxTimestamp())
+                        .setProgressTimestamp(prefix.progressTimestamp()));
         return message.build();
     }
 
@@ -195,7 +196,8 @@ final class CatalogCodec {
                     new AdoptedPrefix(
                             prefix.getCopyEndOffset(),
                             originEnd,
-                            prefix.hasMaxTimestamp() ? prefix.getMaxTimestamp() : -1));
+                            prefix.hasMaxTimestamp() ? prefix.getMaxTimestamp() : -1,
+                            prefix.hasProgressTimestamp() ? prefix.getProgressTimestamp() : -1));
         }
         return new Adoption(message.getName(), TopicIds.fromProto(message.getTopicId()), Map.copyOf(prefixes));
     }
