@@ -24,7 +24,8 @@ import picocli.CommandLine.ScopeType;
             FailoverCommand.class,
             ResetOffsetsCommand.class,
             VerifyCommand.class,
-            ConvertCommand.class
+            ConvertCommand.class,
+            RollbackCommand.class
         })
 public final class Main implements IVersionProvider {
     public static void main(String[] arguments) {

@@ -64,10 +64,13 @@ final class BrokerTargetCluster implements TargetCluster {
 
     @Override
     public boolean isMirrorMakerRunning(String originSite) {
+        return hasMembers(connectorsByOrigin.apply(originSite).group());
+    }
+
+    boolean hasMembers(String groupId) {
         DescribeClassicGroupsOptions options = new DescribeClassicGroupsOptions().timeoutMs((int) TIMEOUT.toMillis());
         try {
-            return getResult(admin.describeClassicGroups(
-                                    List.of(connectorsByOrigin.apply(originSite).group()), options)
+            return getResult(admin.describeClassicGroups(List.of(groupId), options)
                             .all())
                     .values()
                     .stream()
@@ -142,7 +145,7 @@ final class BrokerTargetCluster implements TargetCluster {
         }
     }
 
-    private List<TopicPartition> listPartitions(String topic) {
+    List<TopicPartition> listPartitions(String topic) {
         try {
             return getResult(topics.describeTopic(topic)).partitions().stream()
                     .map(partition -> new TopicPartition(topic, partition.partition()))

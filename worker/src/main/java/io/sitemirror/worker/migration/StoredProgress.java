@@ -1,11 +1,16 @@
 package io.sitemirror.worker.migration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.sitemirror.worker.config.MirrorMakerConnector;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +60,19 @@ final class StoredProgress {
     /** Returns the time at which the progress was stored, or -1. */
     long getTimestamp(TopicPartition originPartition) {
         return timestamps.getOrDefault(originPartition, -1L);
+    }
+
+    /** Returns the record that makes the flow resume at {@code nextOffset}. Kafka Connect compares the bytes of keys, so their order of fields is fixed. */
+    static ProducerRecord<byte[], byte[]> createRecord(
+            MirrorMakerConnector connector, TopicPartition originPartition, long nextOffset) {
+        ArrayNode key = JSON.createArrayNode().add(connector.name());
+        key.addObject()
+                .put("cluster", connector.from())
+                .put("partition", originPartition.partition())
+                .put("topic", originPartition.topic());
+        byte[] value =
+                JSON.createObjectNode().put("offset", nextOffset - 1).toString().getBytes(UTF_8);
+        return new ProducerRecord<>(connector.offsetTopic(), key.toString().getBytes(UTF_8), value);
     }
 
     private static JsonNode parseJson(byte @Nullable [] bytes) {

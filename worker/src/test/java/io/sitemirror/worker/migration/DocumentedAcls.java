@@ -25,11 +25,16 @@ final class DocumentedAcls {
     private DocumentedAcls() {}
 
     static void grantAcls(Admin admin, String document, String localTopic, String otherSite) throws Exception {
-        List<AclBinding> bindings =
+        grantRows(
+                admin,
                 Documents.findAll(Documents.read(Path.of("docs", document)), "(?m)^ *\\| (\\w+ \\| `.*)").stream()
-                        .flatMap(
-                                row -> parseRow(row.replace("TOPIC", localTopic).replaceAll("SITE|ORIGIN", otherSite)))
-                        .toList();
+                        .map(row -> row.replace("TOPIC", localTopic).replaceAll("SITE|ORIGIN", otherSite))
+                        .toList());
+    }
+
+    static void grantRows(Admin admin, List<String> rows) throws Exception {
+        List<AclBinding> bindings =
+                rows.stream().flatMap(DocumentedAcls::parseRow).toList();
         assertThat(bindings).isNotEmpty();
         admin.createAcls(bindings).all().get();
         await().atMost(Duration.ofMinutes(1))

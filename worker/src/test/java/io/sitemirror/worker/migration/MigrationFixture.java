@@ -108,6 +108,18 @@ final class MigrationFixture implements AutoCloseable {
         return readLog("check");
     }
 
+    void stopEastWorker() throws InterruptedException {
+        Process process = processes.get("east");
+        process.destroy();
+        process.waitFor();
+    }
+
+    /** Returns the exit code of {@code sitemirror prepare-rollback} at East. */
+    int prepareRollback() throws IOException, InterruptedException {
+        startCommand("rollback", "east", "prepare-rollback");
+        return processes.get("rollback").waitFor();
+    }
+
     String readLog(String processName) throws IOException {
         return Files.readString(directory.resolve(processName + ".log"), StandardCharsets.ISO_8859_1);
     }

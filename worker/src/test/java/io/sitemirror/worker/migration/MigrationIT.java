@@ -1,12 +1,16 @@
 package io.sitemirror.worker.migration;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +31,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.LongDeserializer;
@@ -87,32 +92,50 @@ class MigrationIT {
                     LongStream.range(FIRST_OFFSET, endOffset.get()).boxed().toList();
             waitUntil(() -> assertThat(pollCopy(consumer)).hasSizeGreaterThanOrEqualTo(expectedValues.size()));
             assertThat(copiedRecords).map(ConsumerRecord::value).isEqualTo(expectedValues);
-            expectStaleMirrorMakerProgress(sites, east, endOffset.get());
+
             assertPositions(north, east);
             assertCompatibilityTopics(new HashMap<>(sites.east.getClientProperties()));
             assertThat(north.listTopics().names().get()).noneMatch(name -> name.startsWith("east."));
             assertThat(east.listTopics().names().get())
                     .filteredOn(name -> name.startsWith("north."))
                     .containsOnly("north.orders", "north.heartbeats", "north.checkpoints.internal");
+
+            assertRollback(sites, east, endOffset.get());
+
         } finally {
             producerThread.shutdownNow();
         }
     }
 
-    /** After a rollback, MirrorMaker 2 resumes at its stored progress, and copies every later record again. */
-    private static void expectStaleMirrorMakerProgress(MigrationFixture sites, Admin east, long copiedEndOffset) {
-        Long resumeOffset = new BrokerTargetCluster(
+    /** MirrorMaker 2 finds its progress only under the exact key, and in the partition, that it uses itself. */
+    private static void assertRollback(MigrationFixture sites, Admin east, long copiedEndOffset) throws Exception {
+        KafkaClients clients = new KafkaClients(sites.east.getClientProperties());
+        assertThatIOException()
+                .isThrownBy(() -> Rollback.storeProgress(
                         east,
-                        new KafkaClients(sites.east.getClientProperties()),
-                        origin -> TestConfigs.createThreeSites("").migration().getConnector(origin, "east"))
-                .readProgress("north")
-                .findNextOffset(ORIGIN);
+                        clients,
+                        new TopicCatalog(true, Map.of(), Map.of(), Map.of()),
+                        origin -> TestConfigs.createThreeSites("").migration().getConnector(origin, "east")))
+                .withMessageContaining("a worker of this site is running");
+        sites.stopEastWorker();
+        DocumentedAcls.grantRows(east, List.of("Topic | `mm2-offsets.north.internal` | Literal | Write"));
 
-        assertThat(resumeOffset).isBetween(FIRST_OFFSET, copiedEndOffset);
-        expectFailure(
-                "rollback-copies-again",
-                "resume offset",
-                () -> assertThat(resumeOffset).as("resume offset").isEqualTo(copiedEndOffset));
+        assertThat(sites.prepareRollback()).as(sites.readLog("rollback")).isZero();
+
+        Map<String, String> valuesByKey = new HashMap<>();
+        try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED)) {
+            String topic = "mm2-offsets.north.internal";
+            reader.readRanges(
+                    reader.getLogRanges(List.of(new TopicPartition(topic, 0), new TopicPartition(topic, 1))),
+                    (partition, record) -> {
+                        valuesByKey.put(
+                                partition + " " + UTF_8.decode(record.key()),
+                                UTF_8.decode(record.value()).toString());
+                        return true;
+                    });
+        }
+        valuesByKey.keySet().removeIf(key -> !key.contains("orders") || !key.contains("\"partition\":0"));
+        assertThat(valuesByKey.values()).containsExactly("{\"offset\":" + (copiedEndOffset - 1) + "}");
     }
 
     private static void createTopics(Admin north, Admin east, KafkaProducer<Long, Long> producer) throws Exception {
