@@ -51,6 +51,20 @@ class ReusedLeaderEpochTest extends SyncScenario {
         assertThat(translateCommit(COPY, commit)).isEqualTo(new LocalPosition(31, Kind.BEFORE_GAP));
     }
 
+    /** Here the copy's records of leader epoch 1 are the replacement of a tail that only the committing site has. */
+    @ParameterizedTest
+    @CsvSource({"120, 0", "140, 0", "120, 1", "140, 1"})
+    void positionInALostTailPassesNoReplacementInACopyThatNeverGotTheTail(long originOffset, int divergenceEpoch) {
+        site.advanceSeconds(1);
+        OriginPosition position = new OriginPosition(origin.getTopicId(), 1, originOffset);
+        ConvertedCommit commit = new ConvertedCommit(
+                position,
+                true,
+                List.of(new OriginGap(position, new OriginPosition(origin.getTopicId(), divergenceEpoch, 110))));
+
+        assertThat(translateCommit(COPY, commit)).isEqualTo(new LocalPosition(11, Kind.BEFORE_GAP));
+    }
+
     @Test
     void positionInTheReplacementIsExactAtTheOrigin() {
         replaceLostTail();

@@ -68,7 +68,7 @@ public final class GapSearch {
         for (int index = 0; index < segmentCount; index++) {
             gapSearch.firstOffset = Math.min(gapSearch.firstOffset, gapSearch.findUnreachedRecord(index, readEnds));
         }
-        gapSearch.searchReplacement(OriginGap.findDivergence(position, gaps));
+        gapSearch.searchReplacement(position, OriginGap.findDivergence(position, gaps));
         return gapSearch.getResult(translation);
     }
 
@@ -159,7 +159,7 @@ public final class GapSearch {
     }
 
     /** Finds the first record that replaced a lost tail at {@code divergence}, even if it reuses that tail's leader epoch. */
-    private void searchReplacement(@Nullable OriginPosition divergence) {
+    private void searchReplacement(OriginPosition position, @Nullable OriginPosition divergence) {
         for (int index = segments.size() - 1; divergence != null && index > 0; index--) {
             OriginPosition start = segments.get(index).start();
             if (start.topicId().equals(divergence.topicId()) && start.offset() == divergence.offset()) {
@@ -167,6 +167,23 @@ public final class GapSearch {
                 return;
             }
         }
+        int index = divergence == null ? -1 : search.findSegmentIndex(position);
+        if (divergence != null && index >= 0) {
+            searchUnmarkedReplacement(position, divergence, index);
+        }
+    }
+
+    /** A copy that never got a tail has no segment for its replacement, whose epoch is later than the last common record's. */
+    private void searchUnmarkedReplacement(OriginPosition position, OriginPosition divergence, int index) {
+        // The epoch of divergence can be the reused one.
+        RangeSplit split = search.findSplit(search.createQuery(divergence, index));
+        pending |= split == null;
+        OffsetRange common = split == null ? null : split.previous();
+        OriginPosition sharedEnd = common == null
+                        || common.getCopyEndOffset() <= segments.get(index).copyOffset()
+                ? divergence
+                : new OriginPosition(position.topicId(), common.originLeaderEpoch(), position.offset());
+        firstOffset = Math.min(firstOffset, findUnreadRecord(sharedEnd, index));
     }
 
     /** Finds a record that retention removed, or one of a lost tail, of which this copy may not have learned yet. */
