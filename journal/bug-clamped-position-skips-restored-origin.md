@@ -1,6 +1,6 @@
 # A clamped position followed the new records of a restored origin
 
-Partly open. **Found by** an independent test of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** An origin failed during a backlog, and was restored from an offline backup. A position that was clamped at the target passed 400 new records, and `failover` exited with 0.
 
@@ -10,9 +10,25 @@ Partly open. **Found by** an independent test of the operator's tools.
 
 **Rejected.** Taking the older checkpoint. A restore would then lower the group at every site.
 
-**Open.** An independent test of the fix showed skips of 305 records for a group that first ran after the backup, and of 400 for one that runs at a third site.
-The origin exports no older checkpoint for either. No further fix was attempted; the expected failure in `UnclampedPositionTest` has the first case.
-
 **Test.** `UnclampedPositionTest.clampedPositionDoesNotFollowTheRecordsOfARestoredOrigin`.
 
 **Cost.** If the origin lost only commits, a clamped position is `diverged` and repeats the backlog until the origin's checkpoint has caught up.
+
+## Groups of which the backup has no commit
+
+An independent test of that fix showed skips of 305 records for a group that first ran after the backup, and of 400 for one at a third site. The origin exports no older checkpoint for either.
+One rule now covers both: the committing site adds the point of divergence to its checkpoint, and no site translates past it.
+
+| Group | Cause | Fix | Test |
+|---|---|---|---|
+| Younger than the backup, or only seeded in it | The origin adopted its returned checkpoint unchanged | Its restart began a leader epoch, so a lost commit that had reached that epoch is of another history. The origin marks it with the epoch's start. | `RestoreInBacklogTest` |
+| At a third site | That site did mark its checkpoint, but a copy that never got the tail has no segment at the mark, and ignored it | Such a copy stops at the first record with a later epoch than the last common one | `ReusedLeaderEpochTest.positionInALostTailPassesNoReplacementInACopyThatNeverGotTheTail` |
+
+**Wrong guess.** That a point of divergence has the epoch of the last common record. The unit test passed, and real brokers still showed 400 skips: an idle restored origin reports the reused epoch.
+
+**Cost.** The group's later commits inherit the gap. A copy that never got the tail takes its records from the lost position on for a longer tail, and holds the group there as `diverged`.
+
+## Open
+
+A third site that is cut off from the restored origin finds no divergence. An origin whose partition changes its leader again before its first worker starts cannot tell which epoch the backup had.
+In both cases no site marks the checkpoint.

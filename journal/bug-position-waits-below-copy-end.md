@@ -1,6 +1,6 @@
 # After an election at the origin, a position waits for the copy's next record
 
-Fixed while the origin answers. Found by `chaos`: seeds 31, 32 and 34 violated P5 with 16.8, 17.0 and 19.5 s, although the workers were importing.
+Fixed while the origin or [another copy](bug-interceptor-repeats-after-election.md) answers. Found by `chaos`: seeds 31, 32 and 34 violated P5 with 16.8, 17.0 and 19.5 s, although the workers were importing.
 
 ## Cause
 
@@ -27,7 +27,7 @@ Found by reading; `CopyEndQueryTest.lookupOfTheCopyEndHidesNoLaterElection` fail
 
 ## Cost and limits
 
-Three batched lookups at the origin per waiting copy and worker. The position still waits while the origin is unreachable or runs `a6ff76c`, and if the copy's last record has no timestamp.
+Three batched lookups at the origin per waiting copy and worker. The position still waits while each site with that epoch is unreachable or runs `a6ff76c`, and if the copy's last record has no timestamp.
 A restored origin whose new records are backdated is taken for intact until the sink has compared its last record.
 
 ## Wrong guess

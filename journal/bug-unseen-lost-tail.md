@@ -31,13 +31,19 @@ The reported age omits that wait, which is a regression: seed 111 of `PositionSi
 
 The interceptor dropped such a tail as processed. A position that waits for the copy is therefore no longer published; see `StalledCopyAgeTest`. A group that moves in that time repeats the backlog.
 
-## Open
+## No offset, and records in flight
 
-| Case | Why it stays |
-|---|---|
-| The group has no offset at the target, or only a seed | It looks like a group that started after the loss. Only the first rejected option distinguishes them. |
-| Records that were in flight advance the copy after the worker has seen the new epoch, and the link then fails | The syncs do not say when the origin validated a fetch. Not attempted. |
-| The tail was written after the last sample and replaced before the commit | No fix is possible: a client that keeps its first leader epoch leaves the same log, samples and commit. |
+| Case | Cause | Fix | Test in `UnreportedLostTailTest` |
+|---|---|---|---|
+| The group has no offset at the target, or only a seed | Only an offset could wait for the validation | It waits at the log start, unless it is in `groups.latest` | `firstTranslationPassesNoLostTailThatTheCopyHasNotHeardOf` |
+| Lost records that were in flight advance the copy | Any progress counted as a validation | Only a verdict does. It names the end of the copy's epoch, so one verdict covers the backlog up to there. | `lostRecordsThatWereInFlightDoNotValidateTheCopyEnd` |
 
-Three cases of `OpenTranslationBugTest` show the first and the last, and are expected to fail.
-So is `lostRecordsThatWereInFlightDoNotValidateTheCopyEnd` in `UnreportedLostTailTest`.
+Both were expected failures. `positionFollowsABacklogThatSpansACleanElection` required the opposite of the second for the same events, and now gets a verdict.
+Progress still counts where no verdict is possible: the origin runs `a6ff76c`, or the copy's last record has no timestamp.
+
+**Cost.** A backlog that spans an election needs a verdict per partition and worker, at up to 2,000 per second and origin. A group without an offset that starts before the verdict reads the copy from its start.
+
+## Unavoidable
+
+A tail that was written after the last sample and replaced before the commit leaves the same log, samples and commit as a client that keeps its first leader epoch.
+`OpenTranslationBugTest` has the expected failure.

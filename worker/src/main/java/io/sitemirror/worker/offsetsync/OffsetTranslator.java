@@ -66,6 +66,14 @@ public interface OffsetTranslator {
         return List.of();
     }
 
+    /**
+     * Returns {@code commit}, which this origin has lost, with a point of divergence if a restore has reused its leader epoch.
+     * After null, the change listener need not be called.
+     */
+    default @Nullable ConvertedCommit markReusedEpoch(TopicPartition partition, ConvertedCommit commit) {
+        return commit;
+    }
+
     /** Returns this worker's evidence about recent leader changes, for {@link #mergeEndedEpochs} at its peers. */
     default List<EndedEpoch> listEndedEpochs() {
         return List.of();
@@ -78,8 +86,16 @@ public interface OffsetTranslator {
         return Map.of();
     }
 
-    /** Applies the answer of {@code originSite} about ends from {@link #listUnvalidatedEnds}. */
+    /** Applies the verdicts on ends of {@code originSite} from {@link #listUnvalidatedEnds}. */
     default void applyEndVerdicts(String originSite, List<CopyEnd> verdicts) {}
+
+    /**
+     * Returns the offset at which a local copy has the coordinates of the last record of another site's {@code end}, if it
+     * continues from there to the position's leader epoch. Otherwise, and during a lookup, returns -1.
+     */
+    default long findContinuedRecord(TopicPartition partition, CopyEnd end) {
+        return -1;
+    }
 
     /** Converts the offset after a record of {@code leaderEpoch}, which is -1 if it is unknown. */
     @Nullable

@@ -17,6 +17,7 @@ import io.sitemirror.worker.runtime.FaultBoundary;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 
-/** Finds out at an origin whether the ends of another site's copies are in the history of a later leader epoch. */
+/** Finds out, at an origin or in a copy, whether the ends of another site's copies are in the history of a later leader epoch. */
 final class CopyEndVerifier {
     /** A partition without a leader must not delay the verdicts of the others. */
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -53,6 +54,18 @@ final class CopyEndVerifier {
         return verifier.result;
     }
 
+    /** Like {@link #verifyEnds}, but only compares the last records. {@code ends} name them by local topic and offset. */
+    static CompletableFuture<List<CopyEnd>> compareLastRecords(
+            Scheduler scheduler, LogReader logs, Collection<CopyEnd> ends) {
+        if (ends.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        CopyEndVerifier verifier = new CopyEndVerifier(scheduler, logs, ends.size());
+        verifier.operations.add(scheduler.schedule(TIMEOUT, verifier::completeResult));
+        ends.forEach(end -> verifier.operations.add(verifier.new LastRecordComparison(end).cursor));
+        return verifier.result;
+    }
+
     private void checkPositionEpoch(CopyEnd end) {
         findEpochEnd(end, end.getPositionEpoch(), epochEnd -> {
             // A former leader does not know the epoch, and gives no verdict.
@@ -67,7 +80,8 @@ final class CopyEndVerifier {
     private void checkEndEpoch(CopyEnd end) {
         findEpochEnd(end, end.getLeaderEpoch(), epochEnd -> {
             if (epochEnd.leaderEpoch() == end.getLeaderEpoch() && epochEnd.offset() >= end.getOffset()) {
-                checkTimestamps(end);
+                checkTimestamps(
+                        end.toBuilder().setRetainedEndOffset(epochEnd.offset()).build());
             } else {
                 addVerdict(end, false);
             }
@@ -95,7 +109,10 @@ final class CopyEndVerifier {
     }
 
     private void addVerdict(CopyEnd end, boolean retained) {
-        verdicts.add(end.toBuilder().setRetained(retained).build());
+        verdicts.add((retained
+                        ? end.toBuilder().setRetained(true)
+                        : end.toBuilder().clearRetained().clearRetainedEndOffset())
+                .build());
         if (verdicts.size() == endCount) {
             completeResult();
         }

@@ -136,7 +136,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                 scheduler,
                 activity,
                 new ReplayDetector(session, state)::checkCommit);
-        inbox = new CheckpointInbox(state, planner);
+        inbox = new CheckpointInbox(state, planner, context.offsets());
         claim = new ShardClaim(session);
         producers = new ProducerPool(session, claim, transactionScheduler);
         clampedStore = new ClampedStore(session, state, requestTick);

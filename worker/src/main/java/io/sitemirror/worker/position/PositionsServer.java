@@ -1,9 +1,11 @@
 package io.sitemirror.worker.position;
 
 import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
@@ -19,10 +21,12 @@ import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -83,7 +87,9 @@ final class PositionsServer implements Requests.Handler {
                     .build()));
         }
         if (request.getCopyEndsCount() > 0) {
-            return verifyCopyEnds(peerSite, request.getCopyEndsList());
+            return request.getCopyEndOrigin().isEmpty()
+                    ? verifyCopyEnds(peerSite, request.getCopyEndsList())
+                    : compareCopyEnds(peerSite, request.getCopyEndOrigin(), request.getCopyEndsList());
         }
         try {
             return (request.getForwarded()
@@ -103,6 +109,38 @@ final class PositionsServer implements Requests.Handler {
         return CopyEndVerifier.verifyEnds(context.scheduler(), context.logs(), exportedEnds)
                 .thenApply(verdicts -> encodeResponse(
                         PositionsResponse.newBuilder().addAllCopyEnds(verdicts).build()));
+    }
+
+    /** Confirms the ends that a local copy continues. It refutes none, because that copy may be behind or compacted. */
+    private CompletableFuture<byte[]> compareCopyEnds(String peerSite, String originSite, List<CopyEnd> ends) {
+        Map<CopyEnd, CopyEnd> endsByLocalEnd = new LinkedHashMap<>();
+        for (CopyEnd end : ends) {
+            String name = OriginPartition.getRemoteTopicName(originSite, end.getTopic());
+            RemoteTopic copy = catalog.get().remoteTopics().get(name);
+            if (copy == null
+                    || Integer.compareUnsigned(end.getPartition(), copy.partitionCount()) >= 0
+                    || !config.get().hasFlow(originSite, peerSite, end.getTopic())) {
+                continue;
+            }
+            long offset = context.offsets().findContinuedRecord(new TopicPartition(name, end.getPartition()), end);
+            if (offset >= 0) {
+                CopyEnd confirmed = end.toBuilder().setRetained(true).build();
+                endsByLocalEnd.put(
+                        confirmed.toBuilder()
+                                .setTopic(name)
+                                .setTopicId(TopicIds.toProto(copy.topicId()))
+                                .setLastRecordOffset(offset)
+                                .build(),
+                        confirmed);
+            }
+        }
+        return CopyEndVerifier.compareLastRecords(context.scheduler(), context.logs(), endsByLocalEnd.keySet())
+                .thenApply(verdicts -> encodeResponse(PositionsResponse.newBuilder()
+                        .addAllCopyEnds(verdicts.stream()
+                                .filter(CopyEnd::getRetained)
+                                .map(endsByLocalEnd::get)
+                                .toList())
+                        .build()));
     }
 
     private PositionsResponse describeRefills(PositionsRequest request) {
@@ -197,31 +235,59 @@ final class PositionsServer implements Requests.Handler {
                                 context.scheduler())));
     }
 
-    /** Returns the verdicts of one worker of {@code originSite}, or none. The workers take turns. */
+    /** Returns the verdicts of {@code originSite} or, if it gives none, those of the first other site that does. */
     CompletableFuture<List<CopyEnd>> queryCopyEnds(String originSite, List<CopyEnd> ends) {
-        List<HostPort> addresses = mirror.getOwners(originSite).stream()
+        PositionsRequest request = PositionsRequest.newBuilder()
+                .setForwarded(true)
+                .addAllCopyEnds(ends)
+                .build();
+        // A release without verdicts takes the request for a query of groups, and lists its shards.
+        CompletableFuture<List<CopyEnd>> result = sendCopyEnds(originSite, request)
+                .thenApply(response -> response.getShardsCount() == 0
+                        ? response.getCopyEndsList()
+                        : ends.stream()
+                                .map(end -> end.toBuilder().setUnsupported(true).build())
+                                .toList());
+        for (String otherSite : config.get().getOtherSites(site)) {
+            List<CopyEnd> sharedEnds = ends.stream()
+                    .filter(end -> !otherSite.equals(originSite)
+                            && config.get().hasFlow(originSite, otherSite, end.getTopic()))
+                    .toList();
+            result = result.thenComposeAsync(
+                    verdicts -> verdicts.isEmpty() && !sharedEnds.isEmpty()
+                            ? sendCopyEnds(
+                                            otherSite,
+                                            request.toBuilder()
+                                                    .clearCopyEnds()
+                                                    .addAllCopyEnds(sharedEnds)
+                                                    .setCopyEndOrigin(originSite)
+                                                    .build())
+                                    .thenApply(PositionsResponse::getCopyEndsList)
+                            : CompletableFuture.completedFuture(verdicts),
+                    context.scheduler());
+        }
+        return result;
+    }
+
+    /** Asks one worker of {@code peerSite}. The workers take turns. */
+    private CompletableFuture<PositionsResponse> sendCopyEnds(String peerSite, PositionsRequest request) {
+        List<HostPort> addresses = mirror.getOwners(peerSite).stream()
                 .map(WorkerInfo::address)
                 .distinct()
                 .toList();
         if (addresses.isEmpty()) {
-            return CompletableFuture.completedFuture(List.of());
+            return CompletableFuture.completedFuture(PositionsResponse.getDefaultInstance());
         }
         HostPort address =
-                addresses.get(Math.floorMod(copyEndQueryCounts.merge(originSite, 1, Integer::sum), addresses.size()));
-        byte[] request = PositionsRequest.newBuilder()
-                .setForwarded(true)
-                .addAllCopyEnds(ends)
-                .build()
-                .toByteArray();
+                addresses.get(Math.floorMod(copyEndQueryCounts.merge(peerSite, 1, Integer::sum), addresses.size()));
         return decodeResponse(Requests.send(
-                        context.scheduler(),
-                        transport,
-                        originSite,
-                        address,
-                        Service.POSITIONS,
-                        request,
-                        FORWARD_TIMEOUT))
-                .thenApply(PositionsResponse::getCopyEndsList);
+                context.scheduler(),
+                transport,
+                peerSite,
+                address,
+                Service.POSITIONS,
+                request.toByteArray(),
+                FORWARD_TIMEOUT));
     }
 
     /** Queries the local position owners on the scheduler's thread, which only small responses may occupy. */

@@ -1,12 +1,9 @@
 package io.sitemirror.worker.offsetsync;
 
-import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.client.OriginPosition;
 import io.sitemirror.testing.KnownBug;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The open bugs of conversion and translation. Each names its file in journal/. */
@@ -21,14 +18,6 @@ class OpenTranslationBugTest extends SyncScenario {
                 .offset();
 
         expectOffset("stale-epoch-after-restart", offset, 180, 100);
-    }
-
-    /** The origin lost the offsets from 104 on before the committing site had copied them. The group has no offset in the copy. */
-    @Test
-    void positionBeyondTheCopyPassesNoLostTailThatTheCopyHasNotHeardOf() {
-        ConvertedCommit commit = new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 120), true, List.of());
-
-        expectOffset("unseen-lost-tail", translateCommit(COPY, commit).offset(), 5, 11);
     }
 
     @Test

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
+import io.sitemirror.worker.proto.CopyEnd;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit has leader epoch 1, and no gap that says whether that epoch replaced the origin offsets 104 to 109. */
 class UnreportedLostTailTest extends SyncScenario {
+    private OffsetTranslator translator;
+
     @ParameterizedTest
     @CsvSource({"3, 5, BEFORE_GAP", "5, 5, BEFORE_GAP", "8, 8, BEFORE_GAP", "11, 19, EXACT", "20, 19, EXACT"})
     void commitAtTheOriginPassesNoLostRecordAfterTheGroupsOffset(long groupOffset, long expectedOffset, Kind kind) {
@@ -91,6 +95,7 @@ class UnreportedLostTailTest extends SyncScenario {
     void positionFollowsABacklogThatSpansACleanElection(boolean committedAtOrigin) {
         AtomicReference<LocalPosition> translation = watchTranslation(120, committedAtOrigin ? null : List.of(), 3);
 
+        confirmCopyEnd(112);
         copyRecords(110, 112);
         site.advanceSeconds(1);
         assertThat(translation).hasValue(new LocalPosition(13, Kind.CLAMPED));
@@ -110,8 +115,72 @@ class UnreportedLostTailTest extends SyncScenario {
         copyNextEpoch(104, 125);
 
         long offset = watchTranslation(120, null, groupOffset).get().offset();
-        KnownBug.expectFailure(
-                "unseen-lost-tail", "but was: 29L", () -> assertThat(offset).isEqualTo(5));
+        assertThat(offset).isEqualTo(5);
+    }
+
+    @Test
+    void verdictDoesNotCoverLostRecordsThatArriveAfterIt() {
+        AtomicReference<LocalPosition> translation = watchTranslation(120, null, 3);
+        confirmCopyEnd(112);
+
+        copyRecords(110, 114);
+        site.advanceSeconds(1);
+
+        assertThat(translation).hasValue(new LocalPosition(3, Kind.UNVALIDATED));
+    }
+
+    @Test
+    void progressValidatesTheCopyEndIfTheOriginGivesNoVerdicts() {
+        AtomicReference<LocalPosition> translation = watchTranslation(120, null, 3);
+        applyVerdict(end -> end.setUnsupported(true));
+        assertThat(translation).hasValue(new LocalPosition(3, Kind.UNVALIDATED));
+
+        copyRecords(110, 112);
+        site.advanceSeconds(1);
+
+        assertThat(translation).hasValue(new LocalPosition(13, Kind.CLAMPED));
+    }
+
+    @Test
+    void firstTranslationPassesNoLostTailThatTheCopyHasNotHeardOf() {
+        AtomicReference<LocalPosition> translation = watchTranslation(120, List.of(), OffsetTranslator.NOTHING_REACHED);
+        assertThat(translation).hasValue(new LocalPosition(0, Kind.UNVALIDATED));
+
+        recorder.recordStart(createPosition(104));
+        copyNextEpoch(104, 106);
+
+        assertThat(translation).hasValue(new LocalPosition(5, Kind.BEFORE_GAP));
+    }
+
+    /** This copy continues with leader epoch 1 at origin offset {@code epochStart}, and another copy ends at {@code endOffset}. */
+    @ParameterizedTest
+    @CsvSource({"110, 107, 1, 7", "110, 110, 1, 10", "110, 112, 1, -1", "110, 107, 2, -1", "104, 107, 1, -1"})
+    void copyConfirmsOnlyAnEndThatItContinuesToThePositionsEpoch(
+            long epochStart, long endOffset, int positionEpoch, long expectedOffset) {
+        recorder.recordStart(createPosition(epochStart));
+        copyNextEpoch(epochStart, 120);
+        watchTranslation(115, null, 3);
+        CopyEnd end = CopyEnd.newBuilder()
+                .setTopicId(TopicIds.toProto(origin.getTopicId()))
+                .setOffset(endOffset)
+                .setLastRecordOffset(endOffset - 1)
+                .setPositionEpoch(positionEpoch)
+                .build();
+
+        assertThat(translator.findContinuedRecord(COPY, end)).isEqualTo(expectedOffset);
+    }
+
+    private void confirmCopyEnd(long epochEndOffset) {
+        applyVerdict(end -> end.setRetained(true).setRetainedEndOffset(epochEndOffset));
+    }
+
+    private void applyVerdict(UnaryOperator<CopyEnd.Builder> verdict) {
+        translator
+                .listUnvalidatedEnds(originSite -> true, 1)
+                .forEach((originSite, ends) -> translator.applyEndVerdicts(
+                        originSite,
+                        List.of(verdict.apply(ends.get(0).toBuilder()).build())));
+        site.advanceSeconds(1);
     }
 
     private void copyNextEpoch(long startOffset, long endOffset) {
@@ -122,7 +191,7 @@ class UnreportedLostTailTest extends SyncScenario {
     }
 
     private AtomicReference<LocalPosition> watchTranslation(long originOffset, List<OriginGap> gaps, long groupOffset) {
-        OffsetTranslator translator = site.startWorker().translator;
+        translator = site.startWorker().translator;
         OriginPosition position = new OriginPosition(origin.getTopicId(), 1, originOffset);
         AtomicReference<LocalPosition> result =
                 new AtomicReference<>(translator.toLocal(COPY, position, gaps, groupOffset));

@@ -77,6 +77,13 @@ final class NumberedLog {
         return entries.size();
     }
 
+    /** Loses the records from {@code offset} on, whose offsets and leader epoch the next records reuse. */
+    void restoreBackup(long offset) {
+        log.restoreSnapshot(offset);
+        entries.removeIf(entry -> entry.offset() >= offset);
+        readOffset = Math.min(readOffset, offset);
+    }
+
     int getEndIndexAt(long timeNanos) {
         return countEntries(entry -> entry.arrivalNanos() <= timeNanos);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.testing.KnownBug;
+import java.time.Duration;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
@@ -93,10 +94,46 @@ class StalledCopyAgeTest {
         NumberedLog copy = east.findLog(PARTITION);
         int index =
                 copy.toIndex(east.coordinator.fetchOffset(GROUP, copy.partition).offset());
+        assertThat(index).isEqualTo(copy.getEndIndex());
+        assertThat(east.coordinator.getLog(ClampedPosition.TOPIC, GROUP).getRecordHistory())
+                .last()
+                .matches(record -> record.value() != null, "is published for record filters");
+    }
+
+    @Test
+    void positionReachesTheCopyEndWhileNoReachableSiteHasItsEpoch() {
+        stallCopy();
+        mesh.getSite("harbor").feedStalled = true;
+        NumberedLog origin = north.findLog(PARTITION);
+        origin.log.electLeader();
+        mesh.advanceSeconds(15);
+        north.producedTopics.clear();
+        north.coordinator.commitOffset(
+                GROUP,
+                origin.partition,
+                new OffsetAndMetadata(origin.toOffset(origin.getEndIndex()), Optional.of(1), ""));
+        for (int elapsedMs = 0; !hasCheckpointOfEpochOne(); elapsedMs++) {
+            assertThat(elapsedMs).isLessThan(10_000);
+            mesh.simulation.advanceTime(Duration.ofMillis(1));
+        }
+        mesh.isolateSite(north);
+        mesh.advanceSeconds(15);
+
+        NumberedLog copy = east.findLog(PARTITION);
+        int index =
+                copy.toIndex(east.coordinator.fetchOffset(GROUP, copy.partition).offset());
         KnownBug.expectFailure(
                 "position-waits-below-copy-end",
                 "record index",
                 () -> assertThat(index).as("record index").isEqualTo(copy.getEndIndex()));
+    }
+
+    private boolean hasCheckpointOfEpochOne() {
+        return east.workers.stream()
+                .flatMap(worker -> worker.mirror.getRunningShards().stream())
+                .flatMap(shard -> shard.state.getPositions(east.findLog(PARTITION).partition).stream())
+                .flatMap(position -> position.getCheckpoints().stream())
+                .anyMatch(checkpoint -> checkpoint.position().leaderEpoch() == 1);
     }
 
     /** The origin lacks the copy's last leader epoch, as after an unclean election, and cannot confirm the copy's end. */

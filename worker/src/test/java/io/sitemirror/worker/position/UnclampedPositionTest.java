@@ -180,37 +180,6 @@ class UnclampedPositionTest extends PositionScenario {
     }
 
     @Test
-    void clampedPositionOfAGroupThatTheBackupLacksDoesNotFollowARestoredOrigin() {
-        SimulatedLog stateLog = north.coordinator.getLog(ShardId.STATE_TOPIC, "later");
-        long stateEndOffset = stateLog.getEndOffset();
-        long commitsEndOffset =
-                north.coordinator.getLog(GroupRecord.TOPIC, "later").getEndOffset();
-        harbor.setEndOffset(ORIGIN, 200);
-        north.commitPosition("later", ORIGIN, 500);
-        mesh.advanceSeconds(12);
-        long clampedOffset = harbor.coordinator
-                .fetchOffset("later", harbor.getPartition(ORIGIN))
-                .offset();
-
-        north.stopSite();
-        north.coordinator.truncateLog("later", commitsEndOffset);
-        stateLog.truncate(stateEndOffset);
-        north.restoreWorkers();
-        mesh.advanceSeconds(15);
-        harbor.setEndOffset(ORIGIN, 700);
-        mesh.advanceSeconds(15);
-
-        long skippedCount = harbor.coordinator
-                        .fetchOffset("later", harbor.getPartition(ORIGIN))
-                        .offset()
-                - clampedOffset;
-        KnownBug.expectFailure(
-                "clamped-position-skips-restored-origin",
-                "but was: 300L",
-                () -> assertThat(skippedCount).isZero());
-    }
-
-    @Test
     void commitOfTheUnchangedOffsetEndsTheClampedPosition() {
         harbor.setEndOffset(ORIGIN, 200);
         commitAndWait(north, 500);

@@ -9,9 +9,8 @@ import io.sitemirror.worker.proto.CopyEnd;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks whether a copy has advanced since a position showed a later leader epoch of its origin. That epoch may have replaced
- * the copy's last records. The origin validates the copy's end in each fetch, so any progress settles the question.
- * So does a verdict of the origin, because an idle partition, or one in a backlog, makes no progress for a long time.
+ * Tracks whether the later leader epoch of a position may have replaced a copy's last records. A verdict of the origin or of
+ * another copy settles that. Progress may consist of lost records that were in flight, so it counts only where no verdict is possible.
  */
 final class CopyEndValidation {
     private int maxPositionEpoch = OriginPosition.UNKNOWN_EPOCH;
@@ -19,8 +18,8 @@ final class CopyEndValidation {
     /** The copy's origin end when a position first had {@code maxPositionEpoch}. */
     private @Nullable OriginPosition unvalidatedEnd;
 
-    /** The origin's verdict on {@code unvalidatedEnd}, or null. */
-    private @Nullable Boolean endRetained;
+    /** The last verdict for {@code maxPositionEpoch}. */
+    private @Nullable CopyEnd verdict;
 
     /** Records the epoch of {@code position}, and returns whether it is beyond a copy end that it may have replaced. */
     boolean mayEndInLostTail(OffsetMap map, OriginPosition position) {
@@ -41,20 +40,38 @@ final class CopyEndValidation {
                 || position.leaderEpoch() > maxPositionEpoch) {
             maxPositionEpoch = position.leaderEpoch();
             unvalidatedEnd = end;
-            endRetained = null;
+            verdict = null;
         }
-        return end.equals(unvalidatedEnd) && (endRetained == null || !endRetained);
+        if (verdict != null && verdict.getRetained() && coversEnd(verdict, end)) {
+            return false;
+        }
+        return end.equals(unvalidatedEnd) || createQuery(map) != null;
     }
 
     /** Returns the query for the origin without its partition, or null if the end of {@code map} needs or permits none. */
     CopyEnd.@Nullable Builder describeEnd(OffsetMap map) {
+        CopyEnd.Builder query = createQuery(map);
+        return query != null
+                        && verdict != null
+                        && coversEnd(verdict, map.getSegmentEnd(map.segments().size() - 1))
+                ? null
+                : query;
+    }
+
+    private CopyEnd.@Nullable Builder createQuery(OffsetMap map) {
         OffsetRange lastRange = map.getLastRange();
         LastRecord lastRecord = map.progress().lastRecord();
-        if (endRetained != null || lastRange == null || lastRecord == null || lastRecord.timestamp() < 0) {
+        if ((verdict != null && verdict.getUnsupported())
+                || lastRange == null
+                || lastRecord == null
+                || lastRecord.timestamp() < 0) {
             return null;
         }
         OriginPosition end = map.getSegmentEnd(map.segments().size() - 1);
-        return end.equals(unvalidatedEnd)
+        return unvalidatedEnd != null
+                        && end.topicId().equals(unvalidatedEnd.topicId())
+                        && end.leaderEpoch() >= 0
+                        && end.leaderEpoch() < maxPositionEpoch
                 ? CopyEnd.newBuilder()
                         .setTopicId(TopicIds.toProto(end.topicId()))
                         .setLeaderEpoch(end.leaderEpoch())
@@ -66,11 +83,17 @@ final class CopyEndValidation {
                 : null;
     }
 
-    void applyVerdict(CopyEnd verdict) {
-        OriginPosition end = new OriginPosition(
-                TopicIds.fromProto(verdict.getTopicId()), verdict.getLeaderEpoch(), verdict.getOffset());
-        if (end.equals(unvalidatedEnd) && verdict.getPositionEpoch() == maxPositionEpoch) {
-            endRetained = verdict.getRetained();
+    void applyVerdict(CopyEnd received) {
+        if (unvalidatedEnd != null
+                && unvalidatedEnd.topicId().equals(TopicIds.fromProto(received.getTopicId()))
+                && received.getPositionEpoch() == maxPositionEpoch) {
+            verdict = received;
         }
+    }
+
+    private static boolean coversEnd(CopyEnd verdict, OriginPosition end) {
+        return end.leaderEpoch() == verdict.getLeaderEpoch()
+                && end.offset() >= verdict.getOffset()
+                && end.offset() <= Math.max(verdict.getOffset(), verdict.getRetainedEndOffset());
     }
 }

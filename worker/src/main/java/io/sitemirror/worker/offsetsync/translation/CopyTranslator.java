@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync.translation;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
@@ -113,6 +114,34 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     void applyEndVerdict(CopyEnd verdict) {
         endValidation.applyVerdict(verdict);
         onLookupComplete();
+    }
+
+    /** See {@link OffsetTranslator#findContinuedRecord}. */
+    long findContinuedRecord(CopyEnd end) {
+        prepareQuery();
+        CopySearch currentSearch = log.isLoaded() ? getSearch() : null;
+        if (currentSearch == null) {
+            return -1;
+        }
+        Uuid topicId = TopicIds.fromProto(end.getTopicId());
+        LocalPosition record = currentSearch.findLocalPosition(
+                new OriginPosition(topicId, end.getLeaderEpoch(), end.getLastRecordOffset()), false);
+        ConvertedCommit next =
+                record == null || record.offset() >= currentSearch.map().getRecordsEndOffset()
+                        ? null
+                        : currentSearch.convertOffset(record.offset() + 1);
+        if (record == null
+                || next == null
+                || !next.position().topicId().equals(topicId)
+                || next.position().leaderEpoch() > end.getLeaderEpoch()
+                || next.position().offset() != end.getLastRecordOffset() + 1) {
+            return -1;
+        }
+        int segmentIndex = currentSearch.map().findSegmentIndex(record.offset());
+        return segmentIndex >= 0
+                        && currentSearch.map().getSegmentEnd(segmentIndex).leaderEpoch() >= end.getPositionEpoch()
+                ? record.offset()
+                : -1;
     }
 
     void onMapExtended() {
@@ -343,7 +372,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             return null;
         }
         if (endValidation.mayEndInLostTail(currentSearch.map(), position)
-                && groupOffset >= 0
+                && groupOffset != -1
                 && Math.max(groupOffset, log.getStartOffset())
                         < currentSearch.map().getRecordsEndOffset()) {
             result = log.createPosition(Math.min(groupOffset, result.offset()), LocalPosition.Kind.UNVALIDATED);

@@ -13,6 +13,7 @@ import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +120,29 @@ final class OriginTranslator extends PartitionTranslator {
         return offset == LocalLog.PENDING
                 ? null
                 : log.createPosition(offset, offset < position.offset() ? Kind.DIVERGED : Kind.EXACT);
+    }
+
+    /** The restart that lost {@code commit} began a leader epoch, so only a lost history can have reached that epoch before. */
+    @Nullable
+    ConvertedCommit markReusedEpoch(ConvertedCommit commit) {
+        if (!commit.position().topicId().equals(getPartition().topicId())) {
+            return commit;
+        }
+        if (!log.isLoaded() || !log.checkLeaderEpoch(commit.position().leaderEpoch())) {
+            return null;
+        }
+        if (commit.position().leaderEpoch() < log.getLeaderEpoch()) {
+            return commit;
+        }
+        long startOffset = findCurrentEpochStart();
+        OriginPosition divergence = new OriginPosition(getPartition().topicId(), log.getLeaderEpoch() - 1, startOffset);
+        OriginGap tail = new OriginGap(commit.position(), divergence);
+        if (startOffset == LocalLog.PENDING || !tail.isLostTail()) {
+            return startOffset == LocalLog.PENDING ? null : commit;
+        }
+        return new ConvertedCommit(
+                        commit.position(), commit.exact(), Objects.requireNonNullElse(commit.gaps(), List.of()))
+                .markLostTail(List.of(tail));
     }
 
     private long findCurrentEpochStart() {

@@ -182,6 +182,18 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
+    public long findContinuedRecord(TopicPartition partition, CopyEnd end) {
+        return getTranslator(partition) instanceof CopyTranslator translator ? translator.findContinuedRecord(end) : -1;
+    }
+
+    @Override
+    public @Nullable ConvertedCommit markReusedEpoch(TopicPartition partition, ConvertedCommit commit) {
+        return getTranslator(partition) instanceof OriginTranslator translator
+                ? translator.markReusedEpoch(commit)
+                : commit;
+    }
+
+    @Override
     public List<EndedEpoch> listEndedEpochs() {
         return epochMonitor.listEndedEpochs();
     }

@@ -1,7 +1,10 @@
 package io.sitemirror.worker.position.exchange;
 
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.commit.TranslationPlanner;
 import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
 import java.util.LinkedHashMap;
@@ -10,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges received checkpoints, and holds the latest of each position and site while it cannot be merged.
@@ -28,11 +32,13 @@ public final class CheckpointInbox {
     private final Set<Relayed> relayed = new LinkedHashSet<>();
     private final ShardState state;
     private final TranslationPlanner planner;
+    private final OffsetTranslator offsets;
     private Map<Key, Checkpoint> received = new LinkedHashMap<>();
     private Map<Key, Checkpoint> awaitingMarker = new LinkedHashMap<>();
     private boolean lookupStarted;
 
-    public CheckpointInbox(ShardState state, TranslationPlanner planner) {
+    public CheckpointInbox(ShardState state, TranslationPlanner planner, OffsetTranslator offsets) {
+        this.offsets = offsets;
         this.state = state;
         this.planner = planner;
     }
@@ -56,6 +62,8 @@ public final class CheckpointInbox {
             return;
         }
         if (CheckpointRelay.isNewer(state.getScope(), position, checkpoint)) {
+            // This starts the lookups, which then overlap with the wait for the marker.
+            markReusedEpoch(position, checkpoint);
             relayed.add(new Relayed(position, checkpoint));
         }
     }
@@ -99,10 +107,40 @@ public final class CheckpointInbox {
         for (Relayed entry : ShardState.drainQueue(relayedAwaitingMarker)) {
             PositionState position =
                     state.findOrCreatePosition(entry.position().group.name, entry.position().partition);
-            if (position != null) {
-                CheckpointRelay.mergeRelayedCheckpoint(state, position, entry.checkpoint());
+            if (position == null) {
+                continue;
+            }
+            Checkpoint checkpoint = markReusedEpoch(position, entry.checkpoint());
+            if (checkpoint == null) {
+                relayed.add(entry);
+            } else {
+                CheckpointRelay.mergeRelayedCheckpoint(state, position, checkpoint);
             }
         }
+    }
+
+    /**
+     * Adds the point of divergence to a returned commit of which this origin has no trace. Its backup has no older checkpoint
+     * that would show the loss to the other sites. Returns null during a lookup.
+     */
+    private @Nullable Checkpoint markReusedEpoch(PositionState position, Checkpoint checkpoint) {
+        CheckpointVersion version = checkpoint.version();
+        CheckpointVersion own = position.findVersion(state.getScope().site());
+        if (!version.site().equals(state.getScope().site())
+                || version.kind() != CheckpointVersion.Kind.COMMIT
+                || (own != null && own.kind() != CheckpointVersion.Kind.SEED)
+                || !state.getScope().includesPartition(position.partition)
+                || !state.getScope().isOrigin(position.partition)
+                || position.getCommittedOffset() >= checkpoint.position().offset()) {
+            return checkpoint;
+        }
+        ConvertedCommit marked = offsets.markReusedEpoch(position.partition, checkpoint.toConvertedCommit());
+        if (marked == null) {
+            return null;
+        }
+        return marked.equals(checkpoint.toConvertedCommit())
+                ? checkpoint
+                : checkpoint.withVersion(version.withDetails(version.details().withConversion(marked)));
     }
 
     private void mergeCheckpoint(PositionState position, Checkpoint checkpoint) {
