@@ -10,5 +10,6 @@ with `earliest`, and commits only partition 0. East keeps the old offsets in par
 It does not distinguish an offset that was deleted with its topic from one that was deleted with its group.
 
 **Fix.** The seed of a restarted group in a copy is the log start. Seeds at the origin are unchanged, because the topic's deletion removes offsets there too.
+A group that restarts at the origin cannot replay the former incarnation, so the copies keep its progress there, as after a reset to the log start. Three such histories passed the check on real brokers.
 
 **Test.** `GroupDeletionTest.groupThatIsDeletedAfterARecreationKeepsNoOffsetInTheFormerIncarnation` failed before. The history passes on real brokers, and 5,000 simulation seeds have the same failure counts.

@@ -16,4 +16,5 @@ A second limit, of 20,000 new seeds per group, refused a group that reads all pa
 `SeedEvidenceTest.groupWithThirtyThousandIdlePartitionsIsSeededAndDelaysNoOther` failed before.
 
 **What remains.** Memory is finite, so some limit must refuse positions; `position_limit_exceeded` reports it. `OpenPositionBugsTest.groupWithMoreIdlePartitionsThanAShardHoldsIsSeeded` is expected to fail.
-The limit on an outage's presumed seeds keeps them from delaying real positions. It is not reported, because that would let an unrelated topic block a move; `OpenSeedBugsTest` shows it.
+The limit on an outage's presumed seeds keeps them from delaying real positions. `OpenSeedBugsTest` shows it. It was not reported, because `failover` refuses a group that exceeds a limit,
+and an unrelated topic must not block a move. It now raises `position_limit_exceeded` without changing that verdict. `MissingSeedTest.exhaustedOutageSeedsAreReportedUntilTheSiteReturns` failed before.

@@ -35,3 +35,8 @@ Each has a test in `SeedEvidenceTest` that failed before.
 What remains are [the limits](bug-seed-limit.md), and a topic with an unrelated name and no commit in a compacted subscription. No record names that topic.
 Nor does any name an existing topic in which an `assign()` group has committed nothing (simulation seed 3918): its commits equal those of a group that reads one origin only.
 Seeding all origins for every such group would make `failover` refuse its exact moves as `seeded`, and was not built. `OpenSeedBugsTest` has the expected failures.
+
+## Idle origins of an `assign()` group in an outage
+
+When a site goes dark, its producers move too, so an origin that was idle gets records before the consumer starts. Each other site now gives such a group presumed seeds in all origins of
+the topics that it reads completely, up to 500 per shard. The other two limits rose by 500. The test is `MissingSeedTest.idleOriginsOfAnAssignGroupAreSeededWhileItsSiteIsDarkAndBlockNoLaterMove`; it failed before.

@@ -34,14 +34,14 @@ class OpenSeedBugsTest extends CommitScenario {
 
         SeedingTest.addCopies(
                 east,
-                IntStream.rangeClosed(1_000, 5_000)
+                IntStream.rangeClosed(1_000, 5_500)
                         .mapToObj(index -> "audit-" + index)
                         .toArray(String[]::new));
         mesh.advanceSeconds(10);
 
-        assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.audit-4999", 0)))
+        assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.audit-5499", 0)))
                 .isNotNull();
-        expectSeedAtEast("seed-limit", "harbor.audit-5000");
+        expectSeedAtEast("seed-limit", "harbor.audit-5500");
     }
 
     @Test

@@ -36,7 +36,11 @@ class PositionExpiryTest extends PositionScenario {
     @Test
     void refreshesTranslationsWithinTheRetention() {
         List<Long> refreshedOffsets = new ArrayList<>();
-        east.coordinator.listener = (commit, recordOffset, replacesOffset) -> refreshedOffsets.add(commit.offset());
+        east.coordinator.listener = (commit, recordOffset, replacesOffset) -> {
+            if (commit.partition().equals(east.getPartition(ORIGIN))) {
+                refreshedOffsets.add(commit.offset());
+            }
+        };
         east.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(1)));
         north.stopSite();
         mesh.advanceSeconds(60);

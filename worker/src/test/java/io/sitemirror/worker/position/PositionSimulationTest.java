@@ -3,7 +3,9 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.testing.Seeds;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -55,11 +57,16 @@ public class PositionSimulationTest {
 
     @Test
     void detectsTranslationsPastTheirCheckpoints() {
-        PositionSimulation simulation = new PositionSimulation(0);
-        simulation.mesh.sites.forEach(site -> site.coordinator.translationFilter =
-                commit -> commit.metadata().isEmpty() ? new OffsetAndMetadata(commit.offset() + 5) : commit);
+        // Whether one seed's first translation passes a record depends on how far its consumers lag at that time.
+        Set<Oracle> violatedOracles = EnumSet.noneOf(Oracle.class);
+        for (int seed = 0; seed < 10; seed++) {
+            PositionSimulation simulation = new PositionSimulation(seed);
+            simulation.mesh.sites.forEach(site -> site.coordinator.translationFilter =
+                    commit -> commit.metadata().isEmpty() ? new OffsetAndMetadata(commit.offset() + 5) : commit);
+            violatedOracles.addAll(simulation.runEpisodes().violations.keySet());
+        }
 
-        assertThat(simulation.runEpisodes().violations).containsKeys(Oracle.NO_SKIP, Oracle.WITHIN_LOG);
+        assertThat(violatedOracles).contains(Oracle.NO_SKIP, Oracle.WITHIN_LOG);
     }
 
     /** Returns whether {@code seed} passed. */

@@ -105,6 +105,7 @@ public final class ExportSession implements ConnectionHandler {
     public void queueChanges(ExchangeShard shard, List<PositionState> changedPositions) {
         if (unsentPositions.containsKey(shard)) {
             updateForwardedSite(shard);
+            shard.getState().presumedSeeds.recordPeerSilence(connection.getPeerSite(), targetSilenceMs);
             queuePositions(
                     shard,
                     changedPositions.stream()

@@ -79,6 +79,7 @@ final class Seeder {
     /** Seeds the queued groups, and passes each to {@code onSeeded}. */
     void seedGroups(Consumer<GroupState> onSeeded) {
         Map<String, Integer> previousPartitionCounts = state.knownTopics.takePreviousPartitionCounts();
+        state.presumedSeeds.queueAffectedGroups();
         if (state.groupsToSeed.isEmpty()) {
             return;
         }
@@ -87,6 +88,8 @@ final class Seeder {
         groups.forEach(group -> seedGroup(group, previousPartitionCounts, topicsByPattern));
         groups.forEach(group -> addPresumedSeeds(group, /* subscribed= */ true));
         groups.forEach(group -> addPresumedSeeds(group, /* subscribed= */ false));
+        groups.forEach(group ->
+                state.presumedSeeds.findExistingTopics(group).forEach(topic -> addPresumedSeeds(group, topic, 0)));
         groups.forEach(state::exportLastCommitTime);
         groups.forEach(onSeeded);
     }
@@ -99,31 +102,62 @@ final class Seeder {
         }
         // A group that never commits chooses its start at every restart, and does so at another site too.
         Map<TopicPartition, Reason> seeds = Map.of();
-        if (group.included && hasCommit) {
+        List<String> possibleTopics = List.of();
+        boolean seeded = group.included && hasCommit;
+        if (seeded) {
             group.positions.values().forEach(this::upgradeSeed);
             Map<String, Integer> counts =
-                    group.seeded || group.getTopicsToSeed().isEmpty()
-                            ? previousPartitionCounts
-                            : addEarlierTopics(group, previousPartitionCounts);
-            seeds = findSeeds(group, findTopics(group, counts, topicsByPattern), counts);
-        } else if (group.included && !previousPartitionCounts.isEmpty() && group.hasLocalOffset()) {
-            // Its topic or its source's offsets were deleted, and it can still continue on the translations.
-            for (String name :
-                    findTopics(group, previousPartitionCounts, topicsByPattern).keySet()) {
-                Integer firstIndex = previousPartitionCounts.get(name);
-                if (firstIndex != null) {
-                    addPresumedSeeds(group, new PresumedSeeds.Topic(name, PresumedSeeds.MAX_SEED_COUNT), firstIndex);
-                }
-            }
+                    group.seeded ? previousPartitionCounts : addEarlierTopics(group, previousPartitionCounts);
+            Map<String, Reason> topics = findTopics(group, counts, topicsByPattern);
+            // Only a subscription shows that the group has not applied its reset policy to the earlier topics.
+            seeds = findSeeds(group, topics, group.getTopicsToSeed().isEmpty() ? previousPartitionCounts : counts);
+            possibleTopics = findAllOrigins(topics.keySet().stream())
+                    .filter(name -> !topics.containsKey(name))
+                    .toList();
+        } else if (group.included) {
+            seedRemainingTranslations(group, previousPartitionCounts, topicsByPattern);
+            possibleTopics = findTopicsWithUnknownCommits(group);
         }
-        if (group.seeded != hasCommit) {
-            group.seeded = hasCommit;
+        state.presumedSeeds.setPossibleTopics(group, possibleTopics);
+        group.presumedSeedLimitExceeded = false;
+        if (group.seeded != seeded) {
+            group.seeded = seeded;
             group.positions.values().forEach(state::requestStore);
         }
         group.setExceededSeedLimit(addSeeds(group, seeds));
     }
 
-    /** Adds the topics that appeared between the group's start and its first commit, and that it has not discovered. */
+    /** The group's topic or its source's offsets were deleted, and it can still continue on the translations. */
+    private void seedRemainingTranslations(
+            GroupState group, Map<String, Integer> previousPartitionCounts, Map<String, List<String>> topicsByPattern) {
+        if (group.hasLocalOffset()) {
+            for (String name :
+                    findTopics(group, previousPartitionCounts, topicsByPattern).keySet()) {
+                addPresumedSeeds(
+                        group,
+                        new PresumedSeeds.Topic(name, PresumedSeeds.MAX_SEED_COUNT),
+                        previousPartitionCounts.getOrDefault(name, Integer.MAX_VALUE));
+            }
+        }
+    }
+
+    /** Another site's seed shows that the group has commits, even if none has arrived here. */
+    private List<String> findTopicsWithUnknownCommits(GroupState group) {
+        if (group.hasLocalClients() || group.positions.values().stream().anyMatch(Seeder::isRetired)) {
+            return List.of();
+        }
+        return findAllOrigins(group.positions.keySet().stream().map(TopicPartition::topic))
+                .toList();
+    }
+
+    private Stream<String> findAllOrigins(Stream<String> topics) {
+        return topics.distinct()
+                .flatMap(name -> state.getScope().findNamesakes(name).stream())
+                .distinct()
+                .sorted();
+    }
+
+    /** Adds the topics that appeared between the group's start and its first commit or inclusion, and that it has not discovered. */
     private Map<String, Integer> addEarlierTopics(GroupState group, Map<String, Integer> previousPartitionCounts) {
         List<String> names = state.knownTopics.findTopicsCreatedBetween(group.getStartTimeMs(), Long.MAX_VALUE);
         if (names.isEmpty()) {
@@ -161,21 +195,36 @@ final class Seeder {
 
     private void addPresumedSeeds(GroupState group, boolean subscribed) {
         if (group.included) {
-            state.presumedSeeds.findTopics(group, subscribed).forEach(topic -> addPresumedSeeds(group, topic, 0));
+            for (PresumedSeeds.Topic topic : state.presumedSeeds.findTopics(group, subscribed)) {
+                group.presumedSeedLimitExceeded |= !addPresumedSeeds(group, topic, 0);
+            }
         }
     }
 
-    private void addPresumedSeeds(GroupState group, PresumedSeeds.Topic topic, int firstIndex) {
-        for (int index = firstIndex; state.presumedSeeds.getSeedCount() < topic.maxSeedCount(); index++) {
+    /** Seeds the partitions from {@code firstIndex} on, and those that missed a seed. Returns false if that exceeds the limit. */
+    private boolean addPresumedSeeds(GroupState group, PresumedSeeds.Topic topic, int firstIndex) {
+        MirrorScope.Topic local = state.getScope().topics().get(topic.name());
+        for (int index = 0; local != null && index < local.partitionCount(); index++) {
             TopicPartition partition = new TopicPartition(topic.name(), index);
-            if (!state.getScope().includesPartition(partition)) {
-                return;
-            }
-            if (!group.positions.containsKey(partition)) {
+            PositionState position = group.positions.get(partition);
+            if (position == null ? index >= firstIndex : wasRetiredBeforeTranslation(position)) {
+                if (state.presumedSeeds.getSeedCount() >= topic.maxSeedCount()) {
+                    return false;
+                }
                 seedPartition(group, partition, Reason.INFERRED);
                 Optional.ofNullable(group.positions.get(partition)).ifPresent(state.presumedSeeds::addSeed);
             }
         }
+        return true;
+    }
+
+    /** Returns whether other sites have retired their seeds of a partition that never had an offset here. */
+    private boolean wasRetiredBeforeTranslation(PositionState position) {
+        return position.getRecordOffset() == PositionState.NO_OFFSET
+                && isRetired(position)
+                && position.getCheckpoints().stream()
+                        .allMatch(checkpoint -> checkpoint.position().offset() == 0
+                                && !checkpoint.getSite().equals(state.getScope().site()));
     }
 
     /** The seeds of a deleted group would be committed again wherever it is deleted next. */
@@ -183,10 +232,24 @@ final class Seeder {
         if (group.positions.values().stream().anyMatch(position -> position.hasCheckpoints() && isRetired(position))) {
             boolean hasLocalOffset = group.hasLocalOffset();
             group.positions.values().forEach(position -> state.applyMerge(position, position.mergeVersions()));
-            group.positions.values().stream()
-                    .filter(position -> !(hasLocalOffset && position.isSeedPresumed()))
-                    .forEach(position -> state.retireLocalCheckpoint(position, /* deleted= */ true));
+            for (PositionState position : group.positions.values()) {
+                if (hasLocalOffset && awaitsFirstTranslation(position)) {
+                    // The group can continue on the remaining offsets, and a retired seed is not committed.
+                    state.groupsToSeed.add(group);
+                } else if (!(hasLocalOffset && position.isSeedPresumed())) {
+                    state.retireLocalCheckpoint(position, /* deleted= */ true);
+                }
+            }
         }
+    }
+
+    private boolean awaitsFirstTranslation(PositionState position) {
+        return position.getRecordOffset() == PositionState.NO_OFFSET
+                && position.mergeVersions().getKind() == CheckpointVersion.Kind.SEED
+                && !position.isSeedPresumed()
+                && position.group.included
+                && (position.getTranslationState() == TranslationState.NONE
+                        || position.getTranslationState() == TranslationState.PENDING);
     }
 
     /** A reset has no subscription, so that of a commit which it superseded still applies. */

@@ -52,6 +52,9 @@ public final class GroupState {
     /** Whether the shard has determined the group's seeds, which requires a commit. */
     public boolean seeded;
 
+    /** Whether the limit on {@link PresumedSeeds} has left a new topic without seeds. That blocks no move. */
+    public boolean presumedSeedLimitExceeded;
+
     /** The topics of the last subscription that had members. It is not stored once the group is empty. */
     private Set<String> lastSubscribedTopics = Set.of();
 

@@ -151,6 +151,15 @@ public final class ShardSummary {
                         : "The group's first commit in " + rewind.partition() + " after its rewind at " + rewind.site()
                                 + " has reached its former offset. Either it has replayed all records, or a paused consumer has overwritten the rewind.",
                 "If it has not replayed them, stop the group and repeat the rewind.");
+        if (group.presumedSeedLimitExceeded && group.getExceededLimit() == null) {
+            setProblem(
+                    LIMIT,
+                    group,
+                    "The group has no start position in some topics that appeared around the current outage, because one partition of __consumer_offsets is limited to at most "
+                            + PresumedSeeds.MAX_SEED_COUNT + " such seeds.",
+                    "If the group reads those topics, start it with auto.offset.reset=earliest, or set its offsets in them.");
+            return;
+        }
         setProblem(
                 LIMIT,
                 group,

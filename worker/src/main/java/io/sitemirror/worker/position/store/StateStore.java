@@ -69,6 +69,8 @@ public final class StateStore {
         this.claim = claim;
         this.state = state;
         this.clampedStore = clampedStore;
+        // Without a first list of topics, a successor could not tell which ones are new.
+        snapshotNanos = session.getNanoTime() - SNAPSHOT_INTERVAL_NANOS;
         partition = new FencedPartition(
                 session,
                 session.getShard().getStatePartition(),

@@ -1,0 +1,26 @@
+# A site missed the event that causes a seed
+
+**Found by** the position simulation (10 of 100,000 seeds at 849e35f9) and by an independent check of client histories.
+
+**Symptom.** A partition had no offset, so a consumer with `latest` would skip up to 28 records.
+
+**Cause.** Seeding reacts to two events, a group's commit and a topic's appearance. In each history below, a site missed one of them.
+
+| Seeds | History | Fix |
+|---|---|---|
+| 40637, 57851, 68465 | A partition appears during a takeover, and the former owner had stored no list of topics. The first snapshot waited until the monotonic clock read 10 s, which outside the simulation is normally long past. | A new owner stores at once |
+| 48449, 83230 | One link is cut before the group's first commit. The site behind it gets only a third site's seed of an added partition. | During an outage it seeds all origins of that topic |
+| 70517 | A cut keeps a new topic from the group's site. The third site reaches both, sees no outage, and learns of the group after the topic. | Polls already carry a site's longest silence. Topics of a third origin that appeared in it are seeded for that site's groups, after 6 s. |
+| None | Two origins appear while the group is excluded. It still counted as seeded. | Its inclusion covers the topics since its start |
+| None | The group's only topic is recreated with more partitions, or deleted as another origin appears. The new seed is retired with the last commit, before its translation. | The retirement waits for the translation. A partition that has only other sites' retired seeds and never had an offset gets a local one. |
+
+All new seeds of an outage are [presumed](bug-unrelated-new-topic.md): they stay at their site, so a group that never moves gets none.
+
+**Tests.** `MissingSeedTest` has each history, and each failed before. The exclusion also failed on real brokers. The last row is a race, which a rerun on real brokers did not show.
+
+**Cost.** One more snapshot per takeover, and one pass over the shard's groups when an outage begins or ends.
+
+**Wrong guess.** The first three seeds all follow a compaction of `__consumer_offsets`. It plays no part; that episode is merely the earliest that kills all workers.
+
+**Not fixed here.** Seeds 66085, 74061 and 77798 are delays. A site returns, and 1.5 s later a broker with its state or offset sync partitions fails.
+The offset in a new copy arrives within a second of that failover's end; see [the state partition](bug-rewind-waits-for-state-partition.md).
