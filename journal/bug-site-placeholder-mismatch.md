@@ -10,4 +10,6 @@
 
 **Wrong guess.** That every such report is false. A target applies its own `include` too, so `${site}-orders` mirrors nothing, and owners must be equal at all sites. Those are still reported.
 
+**A second bug.** `check` without `--site` refused every pattern with the placeholder, which is no valid expression until it is expanded (`ConfigReaderTest.validatesAPatternWithTheSiteNameWithoutALocalSite`).
+
 **Test.** `ConfigDigestsTest.siteNameIsAMismatchOnlyWhereSitesMustAgree`. **Cost.** None.

@@ -93,8 +93,9 @@ final class ConfigBinder {
                 TopicPatterns.validatePattern(text);
             }
             if (type.equals(NamePattern.class)) {
+                // Without a local site, the placeholder remains, and is no valid expression.
                 return new NamePattern(
-                        text,
+                        text.replace("${site}", "site"),
                         new Placeholders(placeholders.directory(), null)
                                 .expand(node.getText().strip()));
             }

@@ -205,6 +205,14 @@ class ConfigReaderTest {
                 .hasMessageContaining("exceeds the limit of 1048576 bytes");
     }
 
+    @Test
+    void validatesAPatternWithTheSiteNameWithoutALocalSite() {
+        MirrorConfig config = ConfigReader.parse(
+                EXAMPLE + "topics: {exclude: ['${site}-local']}", directory.resolve("sitemirror.yaml"), null);
+
+        assertThat(config.topics().exclude().get(0).toTemplate()).hasToString("${site}-local");
+    }
+
     private MirrorConfig read(String yaml) throws IOException {
         return ConfigReader.read(Files.writeString(directory.resolve("sitemirror.yaml"), yaml), "north");
     }
