@@ -18,6 +18,10 @@ broker closes that after `connections.max.idle.ms`. Kafka's default expirations 
 **Failed attempt.** The first version waited for any idle timeout. With an unlimited one, a takeover after an expired ID never ended (`continuesAfterAnExpiredIdIfConnectionsNeverTimeOut`).
 For that wait, the timeout now counts as at most an hour, so a longer pause can still duplicate a batch there: `rejectsABatchThatIsDelayedByHoursIfConnectionsNeverTimeOut` is expected to fail.
 
+**A second attempt** waited for the whole of any timeout below 30 days. With a timeout and a transactional ID expiration of one day each, an ordinary takeover then blocked current records for 26 hours instead of 10 s
+(`longIdleTimeoutDelaysNoRecentRecordAfterAnExpiredId`), which loses them under a retention of one day. It was undone.
+No request lists a broker's connections, so a killed owner and a paused one look the same. The first needs copying to continue (P7), and the second needs it to wait (P2).
+
 **What remains.** `producer.id.expiration.ms` is below `connections.max.idle.ms`, and no worker runs to repeat the fence. The broker accepts any epoch and sequence
 of a producer without state, a produce request has no expected offset, and no request closes another client's connection.
 Only a transactional batch is checked against its coordinator. But every crash would then leave aborted records, which `read_uncommitted` consumers receive twice.

@@ -1,9 +1,31 @@
-# A crashed owner's last records are copied again if they are deleted first
+# A crashed owner's last records were copied again if they were deleted first
 
-Open. Found by the position simulation. Retention or `DeleteRecords` removes the last copied records before they are in the offset syncs, which are up to 200 ms behind.
-The next owner copies them again, with `possible_duplicates`. That report is lost if the shard moves again before the first append.
+Partly fixed. **Found by** the position simulation.
 
-The leader's producer state outlives deleted records, so its sequence could count them. That needs the sequence in every stored progress, and the state stored before each fence.
-It would remain partial: the broker expires that state within 10 minutes of a batch with old timestamps, which is the usual cause of so early a deletion, and a wrong count loses records. It was not attempted.
-Storing each batch's intent before its append would add a write to every batch, and still not decide: once the offsets are deleted, the log end is the same whether that batch or an application's records took them.
+**Symptom.** Retention or `DeleteRecords` removes the last copied records before they are in the offset syncs, which are up to 200 ms behind. The next owner copied them again, with `possible_duplicates`.
+
+**Cause.** Only the records' headers and the syncs counted as evidence.
+
+**Fix.** The leader's producer state outlives deleted records. The syncs now store the sequence after their last record, and the difference is the number of unstored ones (`UnstoredRecords`).
+Before the takeover opens the syncs, `UnstoredRecordProbe` counts as many records at the origin. The result counts only if the origin confirms the stored record, has lost no offset since, is not compacted,
+and has the state's timestamp on the last counted record. The offsets in between stay unmapped, so no position passes them early.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Counting the deleted offsets | Markers and foreign records take offsets too, so it would skip records. |
+| Recording the records as a retention loss | Every group that had read them would count as being before a gap. |
+| Storing each batch's intent before its append | A write per batch, and the outcome is still unknown. |
+
+**Test.** `DeletedTailTest` and `OffsetSyncScenarioTest.resumesAfterDeletedRecordsThatWereNeverStoredAndPassesThemOnlyAtTheirEnd` failed without it. `SinkSimulationTest.skipsNoRecordIfCopiesAreEmptiedAfterCrashes` checks it under faults.
+
+**Cost.** Up to 5 bytes per stored progress. Such a takeover reads those records over the link again, and waits for the origin.
+
+**What remains.** The records are still copied again if one of those conditions fails, the state has expired, as it does within 10 minutes of old timestamps, or no record of that producer epoch was stored.
 `OpenSinkBugsTest.copiesOnceIfACrashedOwnersLastRecordsAreDeleted` is expected to fail.
+
+## A deletion can hide a truncation
+
+With truncations too, the new simulation skipped records, with and without the fix. A copy loses its last record in an unclean election, and a successor writes its marker at that offset, but crashes before it stores its syncs.
+Both are then deleted. Kafka also deletes the ends of old leader epochs, so the log and the syncs equal those of a clean election followed by the deletion.
+The first history needs the record again, and the second does not. Only the producer state differs, until it expires or the marker replaces it; comparing it was not attempted.
+`OffsetSyncScenarioTest.resumesAtATruncationThatADeletionHasHidden` is expected to fail.

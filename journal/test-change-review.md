@@ -75,7 +75,7 @@ The review searched for a counterexample to P2 in [claims](incomplete-transactio
 |---|---|---|
 | Any batch after a claim marker counted as copied, also a former owner's in a log that had lost all records. | Scenario test: the copy was 3 instead of 3, 0, 1, 2, 3, and no problem was reported. | Fixed in `7aa4d59`. The sink simulations pass seeds 0 to 999 at `a7cfc20`. |
 | The sequences of two claims without producer state met after 65,536 records, where a paused owner's first batch is accepted. | Code | `7aa4d59` moves that to over 800 million records for adjacent markers. It is not excluded. |
-| Seed 8957 of `SinkSimulationTest` does not guard the check in `GapScan` for a successor with a new producer ID. | With that check disabled, `SinkSimulationTest` and `FormerOwnerTest` pass, already at `bc58c34`. | Open; a gap in the tests only |
+| Seed 8957 of `SinkSimulationTest` does not guard the check in `GapScan` for a successor with a new producer ID. | With that check disabled, `SinkSimulationTest` and `FormerOwnerTest` pass, already at `bc58c34`. | `TakeoverValidationTest.ownerTakesTheBatchAfterAnotherProducersMarkerForASuccessors` fails without the check |
 
 The assumptions about sequences, deduplication and markers of an equal epoch agree with Kafka's source. A claim marker that the
 cleaner has emptied is read as a missing offset, which also stops a former owner.

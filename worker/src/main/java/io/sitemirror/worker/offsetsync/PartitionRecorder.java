@@ -63,7 +63,8 @@ public interface PartitionRecorder {
     void recordAppend(long copyOffset, int originLeaderEpoch, long originOffset);
 
     /** Describes the last copied record and its batch's producer, for {@link SyncRecorder#findStoredTail}. */
-    void recordLastRecord(long copyOffset, long producerId, short producerEpoch, RecordFingerprint record);
+    void recordLastRecord(
+            long copyOffset, long producerId, short producerEpoch, int nextSequence, RecordFingerprint record);
 
     /**
      * Records that all records below {@code copyEndOffset} have been recorded, after a batch or a local marker.

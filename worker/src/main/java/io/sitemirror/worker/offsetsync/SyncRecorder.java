@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicIdPartition;
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores the offset syncs of the copies that a sink writes. All calls and callbacks are on one scheduler. */
 public interface SyncRecorder {
+    /** The last copied record, which is in neither the log nor the stored syncs. It was at or below {@code copyOffset}. */
+    record DeletedRecord(long copyOffset, OriginHeader header) {}
+
     /** Passes a recently stored tail of a copy, or null, to {@code onResult}, which may run inside this call. */
     void findStoredTail(TopicIdPartition partition, Consumer<@Nullable StoredTail> onResult);
 
@@ -24,5 +28,6 @@ public interface SyncRecorder {
             long fenceOffset,
             int fenceLeaderEpoch,
             long copiedEndOffset,
+            @Nullable DeletedRecord deletedRecord,
             Consumer<PartitionRecorder> onOpen);
 }

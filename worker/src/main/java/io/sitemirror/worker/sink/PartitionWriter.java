@@ -26,15 +26,19 @@ import io.sitemirror.worker.sink.fence.FencedLog;
 import io.sitemirror.worker.sink.fence.PartitionTakeover;
 import io.sitemirror.worker.sink.fence.PendingRecords;
 import io.sitemirror.worker.sink.fence.ProducerSession;
+import io.sitemirror.worker.sink.fence.UnstoredRecords;
 import io.sitemirror.worker.sink.status.FlowCounters;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.sink.status.PartitionProblems.DeletedTail;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -94,6 +98,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private @Nullable PartitionTakeover takeover;
     private @Nullable OpenCopy openCopy;
     private @Nullable DeletedTail deletedTail;
+    private @Nullable UnstoredRecordProbe recordProbe;
     private Cancellable operation = () -> {};
     private int batchSizeLimit = MAX_BATCH_SIZE;
     private BatchSummary lastBatch = new BatchSummary(0, 0, false);
@@ -177,7 +182,12 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             operation.cancel();
             state = State.IDLE;
         }
+        Uuid previousOriginId = settings.topic().origin().topicId();
         settings = newSettings;
+        UnstoredRecordProbe probe = recordProbe;
+        if (probe != null && !canCountRecordsOf(previousOriginId)) {
+            boundary.runTask(() -> probe.finishProbe(null));
+        }
         if (!isEnabled() || !queue.isSubscribedTo(settings.topic().origin().topicId())) {
             queue.unsubscribe();
         }
@@ -275,12 +285,29 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     }
 
     @Override
+    public @Nullable Cancellable findLastRecord(
+            UnstoredRecords records, Consumer<@Nullable RecordFingerprint> onResult) {
+        if (!canCountRecordsOf(records.previous().coordinates().topicId())) {
+            return null;
+        }
+        queue.clear();
+        recordProbe = new UnstoredRecordProbe(boundary, feed, queue.getOrigin(), records, onResult);
+        return recordProbe;
+    }
+
+    /** A count would pass uncopied records if compaction has removed copied ones. */
+    private boolean canCountRecordsOf(Uuid originTopicId) {
+        OriginTopic origin = settings.topic().origin();
+        return isEnabled() && origin.topicId().equals(originTopicId) && !origin.isCompacted();
+    }
+
+    @Override
     public void onRecovered(FenceScope scope, FenceScan.Result fence, long startNanos, PartitionRecorder recorder) {
         RecordFingerprint lastRecord = fence.lastRecord();
         openCopy = new OpenCopy(new FencedLog(scope, fence, startNanos, problems, this), recorder, lastRecord);
         misplacedOffset = -1;
         reportDuplicates(fence, recorder);
-        fence.tail().recordLastRecord(recorder);
+        fence.recordLastRecord(recorder);
         // At an unchanged position, the record that failed is still the next one.
         if (queue.seekTo(recorder.getResumePosition(), lastRecord)) {
             backoffMs = 0;
@@ -299,6 +326,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 acknowledgedEndOffset - 1,
                 batch.producer().producerId(),
                 batch.producer().epoch(),
+                batch.getNextSequence(),
                 lastRecord);
         progressNanos = context.scheduler().getNanoTime();
         backoffMs = 0;
@@ -370,7 +398,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             problems.reportDuplicates(
                     "The copy lost its producer state and accepted a batch out of order, which ends at offset "
                             + tail.getMisplacedOffset() + ". Copying resumes from the records before that batch.");
-        } else if (tail.getCopiedEndOffset() == 0 && fence.deletedEndOffset() > recorder.getStoredEndOffset()) {
+        } else if (tail.getCopiedEndOffset() == 0
+                && fence.deletedEndOffset() > recorder.getStoredEndOffset()
+                && !fence.hasFoundUnstoredRecords(recorder.getResumePosition())) {
             deletedTail = new DeletedTail(
                     recorder.getStoredEndOffset(),
                     fence.deletedEndOffset(),

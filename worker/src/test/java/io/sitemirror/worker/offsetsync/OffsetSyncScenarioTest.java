@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -70,19 +71,58 @@ class OffsetSyncScenarioTest extends SyncScenario {
     }
 
     @Test
+    void resumesAfterDeletedRecordsThatWereNeverStoredAndPassesThemOnlyAtTheirEnd() {
+        site.syncWritesLost = true;
+        copyRecords(110, 115);
+        sink.process.kill();
+        site.syncWritesLost = false;
+        copy.deleteRecordsBefore(16);
+
+        site.startWorker()
+                .takeOver(
+                        new SyncRecorder.DeletedRecord(15, new OriginHeader(origin.getTopicId(), 0, 114)),
+                        opened -> recorder = opened);
+        site.advanceSeconds(1);
+
+        assertThat(recorder.getResumePosition()).isEqualTo(createPosition(115));
+        assertThat(toOrigin(11, -1)).isEqualTo(createPosition(110));
+        assertThat(toOrigin(13, -1).offset()).isBetween(110L, 112L);
+        assertThat(toOrigin(16, -1)).isEqualTo(createPosition(115));
+        assertThat(toLocal(112)).isEqualTo(new LocalPosition(16, Kind.RAISED));
+    }
+
+    @Test
+    void resumesAtATruncationThatADeletionHasHidden() {
+        sink.process.kill();
+        copy.truncate(10);
+        copy.appendMarker(SimulatedSyncSite.PRODUCER, true);
+        copy.deleteRecordsBefore(11);
+        copy.deleteEpochsBeforeStart();
+
+        takeOver();
+
+        expectFailure(
+                "deleted-tail-copied-again",
+                "resume position",
+                () -> assertThat(recorder.getResumePosition())
+                        .as("resume position")
+                        .isEqualTo(createPosition(109)));
+    }
+
+    @Test
     void storesTheTailOnlyWhileItsLastRecordIsDescribed() {
         RecordFingerprint record = new RecordFingerprint(new OriginHeader(origin.getTopicId(), 0, 109), 1_234, -5);
         CopyId copyId = CopyId.of(site.getIdPartition(COPY));
         SyncIndex index = sink.store.getIndex();
 
-        recorder.recordLastRecord(10, 7, (short) 3, record);
+        recorder.recordLastRecord(10, 7, (short) 3, 42, record);
         recorder.recordCopyEnd(12, 0);
         site.advanceSeconds(1);
         assertThat(index.getMap(copyId).getStoredTail())
-                .isEqualTo(new StoredTail(new LogPosition(0, 11), 7, (short) 3, record));
+                .isEqualTo(new StoredTail(new LogPosition(0, 11), 7, (short) 3, 42, record));
 
         recorder.recordAppend(12, 0, 110);
-        recorder.recordLastRecord(10, 7, (short) 3, record);
+        recorder.recordLastRecord(10, 7, (short) 3, 42, record);
         recorder.recordCopyEnd(13, 0);
         site.advanceSeconds(1);
         assertThat(index.getMap(copyId).getStoredTail()).isNull();

@@ -85,6 +85,7 @@ class OffsetSyncsIT {
                         RECORD_COUNT - 1,
                         0,
                         RECORD_COUNT,
+                        null,
                         recorder -> resumePosition.complete(recorder.getResumePosition())));
         assertThat(resumePosition).succeedsWithin(TIMEOUT).isEqualTo(createPosition(2 * RECORD_COUNT - 1));
         OffsetTranslator firstTranslator = syncs.createTranslator(eventLoop, reader);
@@ -125,8 +126,8 @@ class OffsetSyncsIT {
     @Test
     void recreatesAndRefillsADeletedSyncTopic() throws Exception {
         appendRecords(copy.topicPartition());
-        eventLoop.execute(() ->
-                syncs.createRecorder(eventLoop, reader).open(copy, RECORD_COUNT - 1, 0, RECORD_COUNT, recorder -> {}));
+        eventLoop.execute(() -> syncs.createRecorder(eventLoop, reader)
+                .open(copy, RECORD_COUNT - 1, 0, RECORD_COUNT, null, recorder -> {}));
         OffsetTranslator translator = syncs.createTranslator(eventLoop, reader);
         awaitResult(() -> translator.toOrigin(copy.topicPartition(), 1, 0), createPosition(1));
         Uuid deletedId = describeSyncTopic().topicId();

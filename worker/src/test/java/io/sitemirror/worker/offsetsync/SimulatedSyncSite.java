@@ -92,7 +92,11 @@ final class SimulatedSyncSite {
 
         recorder.recordAppend(offset, header.leaderEpoch(), header.offset());
         recorder.recordLastRecord(
-                offset, sinkProducer.producerId(), sinkProducer.epoch(), RecordFingerprint.of(header, record));
+                offset,
+                sinkProducer.producerId(),
+                sinkProducer.epoch(),
+                sequence + 1,
+                RecordFingerprint.of(header, record));
         recorder.recordCopyEnd(offset + 1, log.getLeaderEpoch());
         return offset;
     }
@@ -130,9 +134,19 @@ final class SimulatedSyncSite {
 
         /** Appends a fence marker to the copy and opens its recorder. */
         void takeOver(Consumer<PartitionRecorder> onOpen) {
+            takeOver(null, onOpen);
+        }
+
+        void takeOver(SyncRecorder.DeletedRecord deletedRecord, Consumer<PartitionRecorder> onOpen) {
             SimulatedLog log = cluster.getLog(COPY);
             log.appendMarker(SINK_PRODUCER, true);
-            recorder.open(getIdPartition(COPY), log.getEndOffset() - 1, log.getLeaderEpoch(), copiedEndOffset, onOpen);
+            recorder.open(
+                    getIdPartition(COPY),
+                    log.getEndOffset() - 1,
+                    log.getLeaderEpoch(),
+                    copiedEndOffset,
+                    deletedRecord,
+                    onOpen);
         }
 
         @Override

@@ -207,6 +207,24 @@ class ExpirationTest extends SinkScenario {
         expectDuplicates("delayed-batch-outlasts-fence");
     }
 
+    @ParameterizedTest
+    @CsvSource({"7200000", "86400000"})
+    void longIdleTimeoutDelaysNoRecentRecordAfterAnExpiredId(long idleTimeoutMs) {
+        fixture.cluster.setReportedIdExpiration(Duration.ofDays(1));
+        setIdleTimeout(idleTimeoutMs);
+        SinkFixture.Worker owner = fixture.startOwner();
+        copyRecords(1);
+        owner.process().kill();
+        fixture.cluster.getCoordinator().expireTransactionalIds(Duration.ZERO);
+
+        fixture.startOwner();
+        fixture.appendToAllPartitions(1);
+        fixture.advanceMillis(13_000);
+
+        assertThat(fixture.problems.getProblems()).isEmpty();
+        fixture.assertCopiesComplete();
+    }
+
     private void setIdleTimeout(long idleTimeoutMs) {
         fixture.cluster.setMaxBatchDelay(
                 BrokerTimeouts.fromConfigs(Map.of(BrokerTimeouts.IDLE_TIMEOUT_KEY, idleTimeoutMs))

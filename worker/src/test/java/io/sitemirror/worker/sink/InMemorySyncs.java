@@ -65,6 +65,16 @@ final class InMemorySyncs {
         progress.put(partition, new Progress(0, position, false));
     }
 
+    /** Returns a task that discards the progress that is stored after this call. */
+    Runnable createRollback() {
+        Map<TopicIdPartition, Progress> storedProgress = Map.copyOf(progress);
+        Map<TopicIdPartition, StoredTail> storedTails = Map.copyOf(tails);
+        return () -> {
+            progress.putAll(storedProgress);
+            tails.putAll(storedTails);
+        };
+    }
+
     void discardProgress() {
         leaderEpochs.clear();
         progress.clear();
@@ -84,9 +94,18 @@ final class InMemorySyncs {
                     long fenceOffset,
                     int fenceLeaderEpoch,
                     long copiedEndOffset,
+                    DeletedRecord deletedRecord,
                     Consumer<PartitionRecorder> onOpen) {
                 Recorder recorder = new Recorder(partition, fenceOffset, onOpen);
                 recorder.headerEndOffset = copiedEndOffset;
+                if (deletedRecord != null) {
+                    progress.put(
+                            partition,
+                            new Progress(
+                                    deletedRecord.copyOffset() + 1,
+                                    deletedRecord.header().getNextPosition(),
+                                    true));
+                }
                 recorder.cursor = reader.openCursor(
                         partition, LogPosition.ofOffset(0), IsolationLevel.READ_UNCOMMITTED, recorder);
                 return recorder.cursor;
@@ -215,9 +234,10 @@ final class InMemorySyncs {
         }
 
         @Override
-        public void recordLastRecord(long copyOffset, long producerId, short producerEpoch, RecordFingerprint record) {
-            createTail = leaderEpoch ->
-                    new StoredTail(new LogPosition(leaderEpoch, copyOffset + 1), producerId, producerEpoch, record);
+        public void recordLastRecord(
+                long copyOffset, long producerId, short producerEpoch, int nextSequence, RecordFingerprint record) {
+            createTail = leaderEpoch -> new StoredTail(
+                    new LogPosition(leaderEpoch, copyOffset + 1), producerId, producerEpoch, nextSequence, record);
         }
 
         @Override

@@ -26,6 +26,11 @@ class SinkSimulationTest {
     }
 
     @Test
+    void skipsNoRecordIfCopiesAreEmptiedAfterCrashes() {
+        Seeds.runAll(seed -> new SinkSimulation(seed, fixture -> {}).runWithDeletedTails());
+    }
+
+    @Test
     void formerOwnerDoesNotReportSuccessorWithNewProducerIdAsForeign() {
         new SinkSimulation(8957, fixture -> {}).runFaultsAndRecovery();
     }

@@ -39,7 +39,7 @@ class StaleLeaderLookupTest extends SinkScenario {
         Map<Long, ProducerState> states = LongStream.range(0, 2_000)
                 .boxed()
                 .collect(Collectors.toMap(
-                        producerId -> producerId, producerId -> new ProducerState((short) 30_000, 7, false, true)));
+                        producerId -> producerId, producerId -> new ProducerState((short) 30_000, 7, false, true, 0)));
         fixture.readerDecorator = reader -> new ForwardingLogReader(reader) {
             @Override
             public Cancellable findProducerStates(

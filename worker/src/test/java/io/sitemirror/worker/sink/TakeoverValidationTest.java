@@ -128,6 +128,21 @@ class TakeoverValidationTest {
     }
 
     @Test
+    void ownerTakesTheBatchAfterAnotherProducersMarkerForASuccessors() {
+        fixture.startOwner();
+        fixture.appendToAllPartitions(1);
+        fixture.advanceMillis(1_000);
+        ProducerIdentity successor = new ProducerIdentity("", 888_888, (short) 1);
+        log.appendMarker(successor, false);
+        appendRecord(successor, 0, 1);
+
+        fixture.advanceMillis(40_000);
+
+        assertThat(fixture.problems.getProblems())
+                .noneMatch(problem -> problem.kind().equals("foreign_records"));
+    }
+
+    @Test
     void reportsRecordsDeletedBeforeTheyWereInTheOffsetSyncs() {
         copyAndCrash(2, false);
         log.deleteRecordsBefore(Long.MAX_VALUE);

@@ -239,6 +239,17 @@ public final class SimulatedLog {
         notifyWaiters();
     }
 
+    /** Forgets where the leader epochs below the log start ended, as a broker does when it deletes records. */
+    public void deleteEpochsBeforeStart() {
+        int firstEpoch = epochStarts.entrySet().stream()
+                .filter(entry -> entry.getValue() <= startOffset)
+                .mapToInt(Map.Entry::getKey)
+                .max()
+                .orElseThrow();
+        epochStarts.headMap(firstEpoch).clear();
+        epochStarts.put(firstEpoch, startOffset);
+    }
+
     /** Loses the batches that end at or after {@code offset}, rebuilds producer state, and starts a leader epoch. */
     public void truncate(long offset) {
         int nextEpoch = getLeaderEpoch() + 1;
@@ -350,7 +361,8 @@ public final class SimulatedLog {
                                 ? 0
                                 : state.recentBatches.getLast().nextSequence(),
                         state.transactionStart >= 0,
-                        state.hasMarker)));
+                        state.hasMarker,
+                        state.lastTimestamp)));
         return states;
     }
 

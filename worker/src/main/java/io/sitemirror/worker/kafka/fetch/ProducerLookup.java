@@ -45,7 +45,8 @@ final class ProducerLookup extends BatchedLookup<Map<Long, ProducerState>> {
                                         (short) producer.producerEpoch(),
                                         DefaultRecordBatch.incrementSequence(producer.lastSequence(), 1),
                                         producer.currentTxnStartOffset() >= 0,
-                                        producer.coordinatorEpoch() >= 0)));
+                                        producer.coordinatorEpoch() >= 0,
+                                        producer.lastTimestamp())));
                 results.put(
                         new TopicPartition(topic.name(), partition.partitionIndex()),
                         new PartitionResult<>(partition.errorCode(), states));

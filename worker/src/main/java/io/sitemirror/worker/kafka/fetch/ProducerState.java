@@ -9,8 +9,10 @@ import java.util.Map;
  * @param nextSequence the only base sequence that it accepts with {@code epoch}
  * @param transactionOpen whether the partition has records of the producer ID that no marker follows
  * @param hasMarker whether the producer ID has written a marker to the partition, even one that is deleted
+ * @param lastTimestamp the largest timestamp of its last batch or marker
  */
-public record ProducerState(short epoch, int nextSequence, boolean transactionOpen, boolean hasMarker) {
+public record ProducerState(
+        short epoch, int nextSequence, boolean transactionOpen, boolean hasMarker, long lastTimestamp) {
     /**
      * Returns whether a partition with these {@code states} has the epoch of {@code producer} or a later one. A
      * coordinator that lost its log's tail issues epochs again. The marker of an equal epoch fences nobody, and that of

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.offsetsync.SyncRecorder.DeletedRecord;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
@@ -33,6 +34,7 @@ public final class MapRecovery implements Cancellable {
     private final long maxEndOffset;
     private final Consumer<OffsetMapBuilder> onRecovered;
     private long copiedEndOffset = Long.MAX_VALUE;
+    private @Nullable DeletedRecord deletedRecord;
     private boolean endsWithMarker;
     private boolean skipsLongInterval;
     private boolean cancelled;
@@ -49,6 +51,10 @@ public final class MapRecovery implements Cancellable {
         this.leaderEpoch = leaderEpoch;
         this.maxEndOffset = maxEndOffset;
         this.onRecovered = onRecovered;
+    }
+
+    public void setDeletedRecord(@Nullable DeletedRecord record) {
+        deletedRecord = record;
     }
 
     public void ignoreHeadersFrom(long offset) {
@@ -138,6 +144,12 @@ public final class MapRecovery implements Cancellable {
         }
         Replay replay = new Replay(storedMap, validMap, endOffset);
         replay.followsDeletedOffsets = logStartOffset > validMap.progress().copyEndOffset();
+        if (deletedRecord != null
+                && deletedRecord.copyOffset() >= validMap.progress().copyEndOffset()
+                && deletedRecord.copyOffset() < logStartOffset
+                && replay.builder.continuesSegment(deletedRecord.header())) {
+            replay.replayRecord(deletedRecord.copyOffset(), deletedRecord.header());
+        }
         if ((skipsLongInterval || storedMap.segments().isEmpty())
                 && endOffset - startOffset > MAX_REBUILT_OFFSET_COUNT) {
             replay.replayEnds(startOffset);

@@ -1,4 +1,4 @@
 package io.sitemirror.worker.offsetsync.map;
 
-/** What a takeover needs to know about a copy's last record besides its offsets, which the last range has. */
-public record LastRecord(long producerId, short producerEpoch, long timestamp, int checksum) {}
+/** What a takeover needs to know about a copy's last record besides its offsets, which the last range has. {@code nextSequence} is -1 if unknown. */
+public record LastRecord(long producerId, short producerEpoch, int nextSequence, long timestamp, int checksum) {}

@@ -84,6 +84,7 @@ public record OffsetMap(
                 new LogPosition(progress.localLeaderEpoch(), range.getCopyEndOffset()),
                 record.producerId(),
                 record.producerEpoch(),
+                record.nextSequence(),
                 new RecordFingerprint(coordinates, record.timestamp(), record.checksum()));
     }
 

@@ -100,9 +100,11 @@ public final class BatchingSyncRecorder implements SyncRecorder {
             long fenceOffset,
             int fenceLeaderEpoch,
             long copiedEndOffset,
+            @Nullable DeletedRecord deletedRecord,
             Consumer<PartitionRecorder> onOpen) {
         Takeover takeover =
                 new Takeover(partition, new LogPosition(fenceLeaderEpoch, fenceOffset), copiedEndOffset, onOpen);
+        takeover.deletedRecord = deletedRecord;
         store.runWhenCaughtUp(takeover.shard, scheduler, takeover::recoverStoredMap, takeover::recoverFromLog);
         return takeover;
     }
@@ -151,6 +153,7 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         private final Consumer<PartitionRecorder> onOpen;
         private final PartitionReader storedMapReader;
         private final PartitionReader logOnlyReader;
+        private @Nullable DeletedRecord deletedRecord;
         private @Nullable OpenPartition opened;
         private boolean recovering;
         private boolean stopped;
@@ -231,6 +234,7 @@ public final class BatchingSyncRecorder implements SyncRecorder {
                     onRecovered);
             recovery.ignoreHeadersFrom(copiedEndOffset);
             recovery.expectFinalMarker();
+            recovery.setDeletedRecord(deletedRecord);
             return recovery;
         }
     }
@@ -371,9 +375,11 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         }
 
         @Override
-        public void recordLastRecord(long copyOffset, long producerId, short producerEpoch, RecordFingerprint record) {
+        public void recordLastRecord(
+                long copyOffset, long producerId, short producerEpoch, int nextSequence, RecordFingerprint record) {
             builder.setLastRecord(
-                    copyOffset, new LastRecord(producerId, producerEpoch, record.timestamp(), record.checksum()));
+                    copyOffset,
+                    new LastRecord(producerId, producerEpoch, nextSequence, record.timestamp(), record.checksum()));
         }
 
         @Override

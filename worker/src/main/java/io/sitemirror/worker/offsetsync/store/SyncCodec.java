@@ -203,6 +203,7 @@ final class SyncCodec {
             output.addValues(last.producerEpoch());
             output.addValues(last.timestamp());
             output.addValues(last.checksum());
+            output.addNextSequences(last.nextSequence());
         }
     }
 
@@ -235,7 +236,11 @@ final class SyncCodec {
         LastRecord lastRecord = values.readNext() == 0
                 ? null
                 : new LastRecord(
-                        values.readNext(), (short) values.readNext(), values.readNext(), (int) values.readNext());
+                        values.readNext(),
+                        (short) values.readNext(),
+                        values.readNextSequence(),
+                        values.readNext(),
+                        (int) values.readNext());
         return new SyncProgress(version, localLeaderEpoch, copyEndOffset, originEnd, endsWithLoss, ranges, lastRecord);
     }
 
@@ -275,6 +280,7 @@ final class SyncCodec {
     private static final class ValueReader {
         private final StoredSyncProgress stored;
         private int index;
+        private int sequenceIndex;
 
         ValueReader(StoredSyncProgress stored) {
             this.stored = stored;
@@ -287,6 +293,10 @@ final class SyncCodec {
         long readNext() throws InvalidProtocolBufferException {
             checkBounds("value index", index, 0, stored.getValuesCount() - 1L);
             return stored.getValues(index++);
+        }
+
+        int readNextSequence() {
+            return sequenceIndex < stored.getNextSequencesCount() ? stored.getNextSequences(sequenceIndex++) : -1;
         }
 
         long readBounded(String name, long min, long max) throws InvalidProtocolBufferException {

@@ -52,6 +52,7 @@ public final class CopyTailSummary {
 
     private @Nullable OriginHeader lastHeader;
     private @Nullable RecordFingerprint lastRecord;
+    private int nextSequence = -1;
     private long nextOffset;
     private long lastBatchEndOffset;
     /** The end of the last batch whose producer ID had a marker when a later batch was added. */
@@ -84,6 +85,7 @@ public final class CopyTailSummary {
         addProducer(stored.producerId(), stored.producerEpoch());
         predecessorUnread = false;
         lastRecord = stored.lastRecord();
+        nextSequence = stored.nextSequence();
         lastHeader = lastRecord.coordinates();
     }
 
@@ -126,6 +128,7 @@ public final class CopyTailSummary {
                 foreignOffset = batch.lastOffset();
             } else {
                 if (tryAddCopiedBatch(batch, header)) {
+                    nextSequence = (int) ((batch.baseSequence() + nextOffset - batch.baseOffset()) & Integer.MAX_VALUE);
                     for (; record != null; record = records.readNext()) {
                         lastHeader = findHeader(record);
                         lastRecord = lastHeader != null && record.offset() == batch.lastOffset()
@@ -207,7 +210,8 @@ public final class CopyTailSummary {
     public void recordLastRecord(PartitionRecorder recorder) {
         RecordFingerprint record = getLastRecord();
         if (record != null && lastProducer != null) {
-            recorder.recordLastRecord(lastBatchEndOffset - 1, lastProducer.id(), lastProducer.epoch(), record);
+            recorder.recordLastRecord(
+                    lastBatchEndOffset - 1, lastProducer.id(), lastProducer.epoch(), nextSequence, record);
         }
     }
 

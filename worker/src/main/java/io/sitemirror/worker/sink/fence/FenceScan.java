@@ -1,11 +1,13 @@
 package io.sitemirror.worker.sink.fence;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,6 +50,7 @@ public final class FenceScan extends LogScan {
      * @param lastRecord the last copied record, if the log or the offset syncs have it
      * @param writers the writers of the fence markers
      * @param deletedEndOffset the log start if retention has deleted entries that a sink may have written, otherwise 0
+     * @param unstoredRecords null unless the producer state shows such records
      */
     public record Result(
             FencePlan plan,
@@ -59,7 +62,49 @@ public final class FenceScan extends LogScan {
             List<MarkerWriter> writers,
             CopyTailSummary tail,
             @Nullable RecordFingerprint lastRecord,
-            long deletedEndOffset) {}
+            long deletedEndOffset,
+            @Nullable UnstoredRecords unstoredRecords) {
+        /** Returns whether {@code resumePosition} follows the {@code unstoredRecords}. */
+        public boolean hasFoundUnstoredRecords(@Nullable OriginPosition resumePosition) {
+            return unstoredRecords != null
+                    && lastRecord != null
+                    && !lastRecord.equals(unstoredRecords.previous())
+                    && lastRecord.coordinates().getNextPosition().equals(resumePosition);
+        }
+
+        /** Passes the last copied record, if it is known, to {@code recorder}. */
+        public void recordLastRecord(PartitionRecorder recorder) {
+            if (unstoredRecords != null
+                    && lastRecord != null
+                    && hasFoundUnstoredRecords(recorder.getResumePosition())) {
+                ProducerState state = unstoredRecords.state();
+                recorder.recordLastRecord(
+                        unstoredRecords.endOffset() - 1,
+                        unstoredRecords.producerId(),
+                        state.epoch(),
+                        state.nextSequence(),
+                        lastRecord);
+            } else {
+                tail.recordLastRecord(recorder);
+            }
+        }
+
+        /** Returns this result for a tail whose deleted records are known to end with {@code record}. */
+        Result withDeletedRecord(RecordFingerprint record) {
+            return new Result(
+                    plan,
+                    predecessors,
+                    ownEpochUnshared,
+                    producer,
+                    nextSequence,
+                    end,
+                    writers,
+                    tail,
+                    record,
+                    deletedEndOffset,
+                    unstoredRecords);
+        }
+    }
 
     private final Set<MarkerWriter> writers = new LinkedHashSet<>();
     private final Set<Long> knownProducerIds = new HashSet<>();
@@ -223,7 +268,8 @@ public final class FenceScan extends LogScan {
                 List.copyOf(writers),
                 tail,
                 deletedTail == null ? tail.getLastRecord() : deletedTail.lastRecord(),
-                deletedEndOffset);
+                deletedEndOffset,
+                deletedTail == null ? null : UnstoredRecords.find(deletedTail, plan, deletedEndOffset));
     }
 
     private Predecessors findPredecessors(long deletedEndOffset) {

@@ -1,10 +1,13 @@
 package io.sitemirror.worker.sink.fence;
 
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.offsetsync.SyncRecorder.DeletedRecord;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,10 @@ public final class PartitionTakeover implements Cancellable {
     /** Receives the two steps' results. */
     public interface Listener {
         void onFenced(FenceScan.Result fence);
+
+        /** Passes the last of {@code records}, or null, to {@code onResult}. Returns null instead if the origin cannot be asked. */
+        @Nullable
+        Cancellable findLastRecord(UnstoredRecords records, Consumer<@Nullable RecordFingerprint> onResult);
 
         void onRecovered(FenceScope scope, FenceScan.Result fence, long startNanos, PartitionRecorder recorder);
     }
@@ -154,8 +161,28 @@ public final class PartitionTakeover implements Cancellable {
         // A claim still has its timer.
         operation.cancel();
         listener.onFenced(fence);
+        fenceLeaderEpoch = Math.max(fenceLeaderEpoch, fence.end().leaderEpoch());
+        UnstoredRecords unstored = fence.unstoredRecords();
+        Cancellable probe = unstored == null
+                ? null
+                : listener.findLastRecord(unstored, record -> {
+                    if (record == null) {
+                        openRecorder(fence, null);
+                    } else {
+                        openRecorder(
+                                fence.withDeletedRecord(record),
+                                new DeletedRecord(unstored.endOffset() - 1, record.coordinates()));
+                    }
+                });
+        if (probe == null) {
+            openRecorder(fence, null);
+        } else {
+            operation = probe;
+        }
+    }
+
+    private void openRecorder(FenceScan.Result fence, @Nullable DeletedRecord deletedRecord) {
         LogPosition end = fence.end();
-        fenceLeaderEpoch = Math.max(fenceLeaderEpoch, end.leaderEpoch());
         operation = scope.context()
                 .syncs
                 .open(
@@ -163,6 +190,7 @@ public final class PartitionTakeover implements Cancellable {
                         end.offset() - 1,
                         end.leaderEpoch(),
                         fence.tail().getCopiedEndOffset(),
+                        deletedRecord,
                         scope.boundary().guardCallback(recorder -> {
                             recovered = true;
                             listener.onRecovered(scope, fence, startNanos, recorder);

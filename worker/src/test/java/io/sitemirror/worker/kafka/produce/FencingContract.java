@@ -61,15 +61,24 @@ abstract class FencingContract {
     @Test
     void describesNextSequenceOfCurrentEpoch() {
         ProducerIdentity producer = fencePartition(name);
-        appendRecent(producer, 0);
+        long timestamp = clients.scheduler().getCurrentTimeMillis();
+        append(producer, 0, timestamp);
+        Map<Long, ProducerState> expected =
+                Map.of(producer.producerId(), new ProducerState(producer.epoch(), 2, false, true, timestamp));
+        assertThat(findProducerStates()).isEqualTo(expected);
         commitMarker(producer);
         assertThat(findProducerStates())
-                .isEqualTo(Map.of(producer.producerId(), new ProducerState(producer.epoch(), 2, false, true)));
+                .usingRecursiveComparison()
+                .ignoringFieldsMatchingRegexes(".*lastTimestamp")
+                .isEqualTo(expected);
 
         ProducerIdentity successor = fencePartition(name);
 
         assertThat(findProducerStates())
-                .isEqualTo(Map.of(producer.producerId(), new ProducerState(successor.epoch(), 0, false, true)));
+                .usingRecursiveComparison()
+                .ignoringFieldsMatchingRegexes(".*lastTimestamp")
+                .isEqualTo(
+                        Map.of(producer.producerId(), new ProducerState(successor.epoch(), 0, false, true, timestamp)));
     }
 
     @Test
