@@ -48,6 +48,34 @@ class AmbiguousRewindTest extends CommitScenario {
         assertProblems(AMBIGUOUS);
     }
 
+    /** The member commits its fetched offset without a leader epoch. Compaction removes that translation and the subscription. */
+    @Test
+    void compactedCommitOfAnIdleMemberIsReported() {
+        runConsumer(north, ORIGIN, 150);
+        harbor.killWorkers();
+        harbor.joinGroup(GROUP, ORIGINS);
+        commitWithoutLeaderEpoch(harbor, 150);
+        harbor.leaveGroup(GROUP);
+        runConsumer(east, ORIGIN, 900);
+
+        compactAndRestoreWorkers(harbor);
+
+        assertProblems(AMBIGUOUS);
+    }
+
+    @Test
+    void compactedResetBelowTheLastLocalCommitIsNotReported() {
+        moveToEast();
+        north.killWorkers();
+        commitWithoutLeaderEpoch(north, 30);
+        commitWithoutLeaderEpoch(north, 20);
+
+        compactAndRestoreWorkers(north);
+
+        assertPositions(20, 20, 20);
+        assertProblems();
+    }
+
     @Test
     void firstCommitOfAMemberThatStartedWithoutAnOffsetIsReported() {
         east.joinGroup("other", List.of(ORIGIN));

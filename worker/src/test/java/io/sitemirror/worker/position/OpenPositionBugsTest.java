@@ -85,28 +85,6 @@ class OpenPositionBugsTest extends CommitScenario {
         expectPosition(AMBIGUOUS, east, 900, 150);
     }
 
-    /** The member commits its fetched offset without a leader epoch. Compaction removes that translation and the subscription. */
-    @Test
-    void compactedCommitOfAnIdleMemberCausesNoUnreportedRewind() {
-        runConsumer(north, ORIGIN, 150);
-        harbor.killWorkers();
-        harbor.joinGroup(GROUP, ORIGINS);
-        commitWithoutLeaderEpoch(harbor, 150);
-        harbor.leaveGroup(GROUP);
-        runConsumer(east, ORIGIN, 900);
-
-        compactAndRestoreWorkers(harbor);
-
-        long position = east.fetchPosition(GROUP, ORIGIN);
-        boolean reported = east.getProblemKinds().contains("position_rewind_ambiguous");
-        expectFailure(
-                "idle-commit-becomes-reset",
-                "position 150 is",
-                () -> assertThat(position == 900 || reported)
-                        .as("position %d is 900 or reported as ambiguous", position)
-                        .isTrue());
-    }
-
     @Test
     void restartOfAllBrokersAndWorkersReplacesNoOffsetOfAMemberThatHasNotCommitted() {
         north.joinGroup(GROUP, List.of(ORIGIN));

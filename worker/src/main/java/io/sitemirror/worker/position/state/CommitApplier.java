@@ -66,7 +66,7 @@ public final class CommitApplier {
                                 && wasCommittedByMember(position)));
         boolean reset = explicitReset
                 || (resemblesReset && !history.isRunningAt(timestampMs) && mayBeBehindOtherSite(position));
-        boolean mayBeAdvance = !explicitReset && RewindAmbiguity.mayBeAdvance(position, commit);
+        boolean mayBeAdvance = mayBeAdvance(position, commit, explicitReset);
         if (!explicitReset && RewindAmbiguity.mayOverwriteRewind(position, own, commit)) {
             position.group.setOverriddenRewind(new GroupState.OverriddenRewind(
                     position.partition,
@@ -128,6 +128,14 @@ public final class CommitApplier {
         }
         state.setCommittedOffset(position, commit.offset(), commit.metadata(), false);
         state.activeSites.recordLocalCommit(position);
+    }
+
+    /** An idle member's commit equals an {@code explicitReset} once compaction has removed its subscription and the previous offset. */
+    private boolean mayBeAdvance(PositionState position, GroupRecord.OffsetCommit commit, boolean explicitReset) {
+        boolean compacted = state.isReplaying()
+                && position.getCommittedOffset() == PositionState.NO_OFFSET
+                && !position.isRemoved();
+        return (!explicitReset || compacted) && RewindAmbiguity.mayBeAdvance(position, commit);
     }
 
     /** The members are alive and have not rebalanced, so they never read the translation. */
