@@ -21,3 +21,11 @@ Test: `CommitClassificationTest.failoverOfOnlyTheCoordinatorReplacesNoOffsetOfAM
 **What remains.** The leaders of both partitions change while the shard has no worker, and a member survives. The log cannot tell it from one that died.
 It gets the group's furthest commit, so it skips nothing. `OpenPositionBugsTest` has that history.
 Dead members of a group that has not moved protect their offsets until their session expires.
+
+## The three seeds at fb9c3faa
+
+| Seed | Cause | Result |
+|---|---|---|
+| 81538 | A paused worker resumed during a failover and got its shard back. It measured the outage from its own last read, although another worker had run the shard. | A session that follows a fenced one counts as a takeover. `CommitClassificationTest.workerThatResumesDuringAFailoverReplacesNoOffsetOfAMember` failed before. |
+| 70462 | A first translation stalled at its marker and was repeated, and both committed. The first was never stable, so no member had fetched it. | The oracle was wrong. `repeatedFirstTranslationReplacesNoOffsetOfAMember` has the history. |
+| 81699 | One broker led both partitions, and the site had no worker | The epoch of the clamped partition is now stored too, and any unchanged leader rules out a restart. `failoverOfOneBrokerThatLeadsBothPartitionsReplacesNoOffsetOfAMember` failed before. |

@@ -41,6 +41,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,8 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     private boolean prepared;
     private boolean restartDetected;
     private long continuityDeadlineNanos;
+    private LongSupplier siteReturnTimeMs = () -> 0;
+    private int loadedClampedLeaderEpoch = -1;
 
     PositionShard(
             ShardSession session,
@@ -145,8 +148,12 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         sweep = new ExpirySweep(state, scheduler, scheduler.getCurrentTimeMillis());
     }
 
-    /** Starts loading. If that ends before {@code deadlineNanos}, the site is known not to have been dark. */
-    void start(long deadlineNanos) {
+    /**
+     * Starts loading. The site is known not to have been dark if that ends before {@code deadlineNanos}, and the shard has stored
+     * its state since {@code returnTimeMs}.
+     */
+    void start(long deadlineNanos, LongSupplier returnTimeMs) {
+        siteReturnTimeMs = returnTimeMs;
         continuityDeadlineNanos = deadlineNanos;
         claim.acquireClaim(() -> continueLoading(new Loading(((Loading) phase).stateLoaded(), true)));
         store.startLoading();
@@ -286,6 +293,13 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         conversionNanos = Math.max(conversionNanos, reader.getCaughtUpNanos());
         boolean merged = !committer.hasTransaction() && mergeCheckpoints(reader);
         checkLeaderEpoch(reader);
+        if (restartDetected
+                && loadedClampedLeaderEpoch >= 0
+                && loadedClampedLeaderEpoch == clampedStore.getLeaderEpoch()) {
+            // That broker has not restarted. The replay does not wait for its partition.
+            restartDetected = false;
+            progress = progress.toBuilder().clearRestartTimeMs().build();
+        }
         boolean leaderChanged = reader.getReadPosition().leaderEpoch() != progress.getReadLeaderEpoch();
         store.storeChanges(leaderChanged, () -> advanceProgress(reader), committer::skipInterval);
         continueLookups();
@@ -304,7 +318,8 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         if (progress.getTimeMs() != 0
                 && leaderEpoch != progress.getReadLeaderEpoch()
                 && !store.isLeaderUnchanged()
-                && scheduler.getNanoTime() > continuityDeadlineNanos) {
+                && (scheduler.getNanoTime() > continuityDeadlineNanos
+                        || progress.getTimeMs() < siteReturnTimeMs.getAsLong())) {
             restartDetected = true;
             if (progress.getCheckpointsReturned()) {
                 state.recovery.recordRestart(progress.getReadLeaderEpoch());
@@ -382,6 +397,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
 
     private void onStateLoaded(StoredShardProgress storedProgress, Set<Long> producerIds) {
         progress = storedProgress;
+        loadedClampedLeaderEpoch = progress.hasClampedLeaderEpoch() ? progress.getClampedLeaderEpoch() : -1;
         if (progress.getSweepTimeMs() != 0) {
             sweep = new ExpirySweep(state, scheduler, progress.getSweepTimeMs());
         }
@@ -466,6 +482,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                 .setResumeOffset(reader.getResumeOffset())
                 .setTimeMs(scheduler.getCurrentTimeMillis())
                 .setSweepTimeMs(sweep.getStartTimeMs())
+                .setClampedLeaderEpoch(clampedStore.getLeaderEpoch())
                 .setCheckpointsReturned(progress.getCheckpointsReturned() || hasImportedAllSites())
                 .build();
         return progress;

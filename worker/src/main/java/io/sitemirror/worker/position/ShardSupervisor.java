@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +55,10 @@ final class ShardSupervisor {
     private long minOffsetLifetimeMs;
     private boolean assigned;
     private long firstAssignmentNanos;
+
+    /** When this worker got its first assignment, or one of its shards last found that the site had restarted. */
+    private long siteReturnTimeMs;
+
     private boolean legacyWorkersPresent = true;
     private volatile boolean importPending = true;
 
@@ -81,6 +86,7 @@ final class ShardSupervisor {
     void setOwners(List<WorkerInfo> owners) {
         firstAssignmentNanos =
                 assigned ? firstAssignmentNanos : context.scheduler().getNanoTime();
+        siteReturnTimeMs = assigned ? siteReturnTimeMs : context.scheduler().getCurrentTimeMillis();
         assigned = true;
         updateLegacyWorkers();
         List<ShardId> assignedShards = findAssignedShards(owners);
@@ -180,6 +186,8 @@ final class ShardSupervisor {
             }
             if (!shard.isRestartUnstored()) {
                 continuityDeadlineNanos = shard.getCaughtUpNanos() + CONTINUITY_TIMEOUT_NANOS;
+            } else {
+                siteReturnTimeMs = context.scheduler().getCurrentTimeMillis();
             }
             if (failureCount > 0 && nowNanos - notRunningNanos > STABLE_RUN_NANOS) {
                 failureCount = 0;
@@ -201,11 +209,18 @@ final class ShardSupervisor {
             shard = new PositionShard(
                     session, transactionScheduler, scope, waitingPositions, requestTick, onTranslated);
             updater = new CheckpointUpdater(shard.state, context.offsets(), context.scheduler());
-            shard.start(continuityDeadlineNanos);
+            shard.start(continuityDeadlineNanos, () -> siteReturnTimeMs);
         }
 
         private void onFailure(KafkaException failure) {
             shard.close();
+            if (failure instanceof ProducerFencedException
+                    && continuityDeadlineNanos != Long.MIN_VALUE
+                    && !shard.isRestartUnstored()) {
+                // Another worker has run the shard while this one was paused or cut off, so the next session is a
+                // takeover.
+                continuityDeadlineNanos = context.scheduler().getNanoTime() + CONTINUITY_TIMEOUT_NANOS;
+            }
             if (failureCount == 0) {
                 LOG.info("Reloading the positions of {}: {}", id.getOffsetsPartition(), failure.toString());
             }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
@@ -120,11 +121,11 @@ abstract class AbstractSite {
         workers.forEach(worker -> worker.process.kill());
     }
 
-    /** Kills the workers and restarts the coordinators and the leaders of the state topic. */
+    /** Kills the workers and restarts the coordinators and the leaders of the state topics. */
     void stopSite() {
         killWorkers();
         IntStream.range(0, shardCount)
-                .forEach(index -> List.of(GroupRecord.TOPIC, ShardId.STATE_TOPIC)
+                .forEach(index -> List.of(GroupRecord.TOPIC, ShardId.STATE_TOPIC, ClampedPosition.TOPIC)
                         .forEach(topic ->
                                 cluster.getLog(new TopicPartition(topic, index)).electLeader()));
     }

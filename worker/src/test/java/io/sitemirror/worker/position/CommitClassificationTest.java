@@ -2,11 +2,15 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -193,6 +197,86 @@ class CommitClassificationTest extends CommitScenario {
 
         assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(50);
         assertThat(east.fetchPosition("tailing", ORIGIN)).isEqualTo(900);
+    }
+
+    /** The paused worker resumes with an outdated session, and is assigned its former shard again. */
+    @Test
+    void workerThatResumesDuringAFailoverReplacesNoOffsetOfAMember() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        runConsumer(east, ORIGIN, 200);
+        AbstractSite.Worker owner = north.workers.stream()
+                .filter(worker -> worker.mirror.getRunningShards().stream()
+                        .anyMatch(shard -> shard.state.groups.containsKey(GROUP)))
+                .findFirst()
+                .orElseThrow();
+        owner.process.pause();
+        mesh.advanceSeconds(30);
+
+        north.workers.stream().filter(worker -> !worker.equals(owner)).forEach(worker -> worker.process.kill());
+        north.coordinator.getLog(GroupRecord.TOPIC, GROUP).electLeader();
+        north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).electLeader();
+        north.coordinator.getLog(ClampedPosition.TOPIC, GROUP).electLeader();
+        owner.process.resume();
+        mesh.advanceSeconds(10);
+
+        assertPositions(100, 200, 200);
+    }
+
+    /** The first transaction stalls at its marker and is repeated. No consumer can fetch the offset between the two. */
+    @Test
+    void repeatedFirstTranslationReplacesNoOffsetOfAMember() {
+        List<Boolean> replacements = new ArrayList<>();
+        east.coordinator.listener = (commit, recordOffset, replacesOffset) -> replacements.add(replacesOffset);
+        east.joinGroup("other", List.of(ORIGIN));
+        List<String> transactionalIds = new ArrayList<>();
+        east.dropMarkers((transactionalId, partition) -> transactionalIds.add(transactionalId));
+
+        north.commitPosition("other", ORIGIN, 40);
+        mesh.advanceSeconds(3);
+        east.dropMarkers((transactionalId, partition) -> !transactionalId.equals(transactionalIds.get(0)));
+        east.cluster.getCoordinator().resendDroppedMarkers();
+        mesh.advanceSeconds(1);
+        east.restoreMarkers();
+        mesh.advanceSeconds(3);
+        north.commitPosition("other", ORIGIN, 50);
+        mesh.advanceSeconds(3);
+
+        assertThat(replacements).hasSizeGreaterThan(1).containsOnly(false);
+        assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(40);
+    }
+
+    /** The first owner after the site's return fails before it can store anything. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void formerMembersDoNotBlockAReturningSiteAfterATakeover(int killedWorkerIndex) {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(12);
+        north.stopSite();
+        runConsumer(east, ORIGIN, 900);
+        SimulatedLog stateLog = north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+
+        stateLog.setHealth(SimulatedLog.Health.LEADERLESS);
+        north.restoreWorkers();
+        mesh.advanceSeconds(8);
+        north.workers.get(killedWorkerIndex).process.kill();
+        stateLog.setHealth(SimulatedLog.Health.WRITABLE);
+        mesh.advanceSeconds(6);
+
+        assertPositions(900, 900, 900);
+    }
+
+    @Test
+    void failoverOfOneBrokerThatLeadsBothPartitionsReplacesNoOffsetOfAMember() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        runConsumer(east, ORIGIN, 200);
+
+        north.killWorkers();
+        north.coordinator.getLog(GroupRecord.TOPIC, GROUP).electLeader();
+        north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).electLeader();
+        mesh.advanceSeconds(10);
+        restartWorkers(north);
+
+        assertPositions(100, 200, 200);
     }
 
     private void moveToEast() {

@@ -48,7 +48,8 @@ final class SimulatedGroupCoordinator {
 
     private record Key(String group, TopicPartition partition) {}
 
-    private record Entry(GroupRecord.OffsetCommit commit, long recordOffset) {}
+    /** {@code markerOffset} is that of a translation which has taken effect, and otherwise -1. */
+    private record Entry(GroupRecord.OffsetCommit commit, long recordOffset, long markerOffset) {}
 
     final SimulatedGroupMembers members = new SimulatedGroupMembers(this);
     final Set<String> unauthorizedGroups = new HashSet<>();
@@ -358,7 +359,10 @@ final class SimulatedGroupCoordinator {
                 if (previous == null || previous.recordOffset() < entry.recordOffset()) {
                     offsets.put(key, entry);
                     if (batch.producerId() < FIRST_APPLICATION_PRODUCER_ID) {
-                        listener.onTranslation(entry.commit(), entry.recordOffset(), previous != null);
+                        offsets.put(key, new Entry(entry.commit(), entry.recordOffset(), batch.baseOffset()));
+                        // A first offset that took effect while this one was pending has never been stable.
+                        boolean replacesOffset = previous != null && previous.markerOffset() < entry.recordOffset();
+                        listener.onTranslation(entry.commit(), entry.recordOffset(), replacesOffset);
                     }
                 }
             });
@@ -369,7 +373,7 @@ final class SimulatedGroupCoordinator {
                 Map<Key, Entry> entries = batch.kind() == LogBatch.Kind.TRANSACTIONAL
                         ? openTransactions.computeIfAbsent(batch.producerId(), id -> new HashMap<>())
                         : offsets;
-                entries.put(new Key(commit.group(), commit.partition()), new Entry(commit, record.offset()));
+                entries.put(new Key(commit.group(), commit.partition()), new Entry(commit, record.offset(), -1));
             } else if (content instanceof GroupRecord.OffsetRemoval removal) {
                 Key key = new Key(removal.group(), removal.partition());
                 offsets.remove(key);

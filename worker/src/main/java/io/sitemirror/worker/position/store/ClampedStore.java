@@ -107,6 +107,11 @@ public final class ClampedStore {
         return partition.getRevision();
     }
 
+    /** Returns the leader epoch of this owner's last durable batch, or -1. */
+    public int getLeaderEpoch() {
+        return partition.getLeaderEpoch();
+    }
+
     public boolean isDurable(long revision) {
         return partition.isDurable(revision);
     }
