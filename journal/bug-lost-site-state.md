@@ -42,14 +42,32 @@ Each test is in `StateLossTest`, and failed before. The seeds are those of fbf51
 | The same, if a former site's rewind arrived before the checkpoint that continued it | The same, if the checkpoint is passive | `formerSitesRewindLowersNoTranslationBeforeTheFirstImport` |
 | A restored origin kept its own offset, and repeated what the group had left unread at the backup | It takes the returned position if that has the leader epoch of a commit from before the restart. The backup had begun that epoch, so the restart has ended it, and it is not reused. | `restoredOriginRegainsItsLaterCommit` |
 
+## Fixes that compare times
+
+Sites now measure the difference between their clocks, and a rewind's counter is its time in seconds. A consumer that starts on a translation continues a replay if the rewind precedes the translation and the replay has reached it.
+It then does not matter which checkpoint was translated. Each test is in `StateLossTest`, and failed before.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| A rewind to exactly the site's last translation was lost if no site knew of the commit that followed that | A later rewind is not the source, unless the log has a lowering translation within the clocks' error of 8 s | `rewindToTheOffsetOfATranslationSurvivesTheLossOfTheStateAndAnUnexportedCommit` |
+| A group ran on a rewind's translation that its source had passed, and all sites returned to the source's commit | An earlier rewind is continued | `progressOnAnOutdatedTranslationOfARewindSurvivesTheLossOfTheState` |
+| Any other rewind was taken for the lost one, so a site that had not heard of that raised the offset (seed 32063 at fb9c3faa) | A lowered translation is not raised while the first import is expected, nor by a first checkpoint whose rewinds are over 18 s older | `concurrentRewindDoesNotRaiseATranslatedRewindBeforeTheFirstImport` and the next |
+
+A site that has not heard of the rewind still raises the offset by advancing while the rewind's source is unreachable. That is the result at a site that never received it, and ends with the link's return.
+
+## Consumers at a restored site
+
+| Symptom | Fix | Test |
+|---|---|---|
+| A consumer started before the import, and its commits took the lineage of the site's own lost rewind | They are not exported. The rewind applies when the group stops, or is overridden after `groups.max-overlap`, as one at another site is. | `lostRewindSurvivesAConsumerThatStartsAtTheRestoredSiteBeforeTheImport` |
+| The same for a new run on a restored translation | A run with the same start ID that lacks its own site's rewind is outdated | `lostRewindSurvivesACommitAtTheRestoredSiteBeforeTheImport` |
+| A restored origin kept its offset if the lost commit had a later leader epoch | It advances to the end of the restored commit's epoch, which is at most the backup's end | `restoredOriginRegainsItsCommitOfALaterLeaderEpochUpToTheBackupsEnd` |
+
+**Cost.** The other sites stay at such a rewind for up to `groups.max-overlap` while the group runs at the restored one.
+
 ## What remains
 
-`StateLossTest` has an expected failure for each. No fix of these was built.
-
-| History | Result | Obstacle |
+| History | Result | Twin |
 |---|---|---|
-| A consumer commits at a restored site before the return, and a lost rewind was below it | The rewind is lost | A site has one checkpoint, so its commit replaces the last copies of its own rewind |
-| A site's commits are compacted too, and the group has moved on | A false conflict | The remaining commit equals an independent start. Taking it for an advance or a rewind would make such a consumer skip. |
-| A group runs on a rewind's translation that its source has since passed (seed 58640) | All sites return to the source's commit | No checkpoint identifies the translation, and a later rewind looks the same |
-| A restored origin's lost commit has a later leader epoch than its restored one | The group repeats what it had left unread at the backup | The restored log reuses that epoch for other records |
-| A rewind to exactly the site's last translation, if no other site knew of the commit that followed it | The rewind is lost | All logs are the same as if the group had started on that rewind, and clocks of different sites are not comparable |
+| A site's commits are compacted too, and the group has moved on | A false conflict | An independent consumer started there without an offset. Both leave one commit and no state, and without the conflict that consumer would skip. |
+| An origin's leader changed between the restored commit and the backup | The group repeats from that change | The leader changed after the backup, and again at the restore. The later epoch then has other records at the same offsets. |

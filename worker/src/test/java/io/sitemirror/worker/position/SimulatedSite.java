@@ -68,6 +68,9 @@ final class SimulatedSite extends AbstractSite {
             if (position.offset() < startOffset) {
                 return new LocalPosition(startOffset + getShift(origin), LocalPosition.Kind.RAISED);
             }
+            if (position.leaderEpoch() == 0 && position.offset() > firstEpochEndOffset) {
+                return new LocalPosition(firstEpochEndOffset + getShift(origin), LocalPosition.Kind.DIVERGED);
+            }
             long offset = Math.min(position.offset(), endOffsets.get(origin));
             return new LocalPosition(
                     Math.min(offset, endOffsets.get(origin) - originMarkerCount)
@@ -149,6 +152,9 @@ final class SimulatedSite extends AbstractSite {
 
     /** The origin leader epoch of the commits that this site converts. */
     int originLeaderEpoch;
+
+    /** The origin offset at which leader epoch 0 ends in this site's logs. */
+    long firstEpochEndOffset = Long.MAX_VALUE;
 
     /** The gaps that every copy has found after its commits. */
     List<OriginGap> copyGaps = List.of();

@@ -395,16 +395,6 @@ class StateLossTest extends CommitScenario {
         assertPositions(900, 900, 900);
     }
 
-    @Test
-    void restoredOriginRegainsItsCommitOfALaterLeaderEpoch() {
-        restoreOriginFromEarlierLeaderEpoch();
-
-        KnownBug.expectFailure(
-                "lost-site-state",
-                "but was: 200L",
-                () -> assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(900));
-    }
-
     /** The epoch of that commit may be one that the restored log has reused. */
     @Test
     void restoredOriginKeepsACommitThatFollowsTheRestore() {
@@ -466,20 +456,6 @@ class StateLossTest extends CommitScenario {
     }
 
     @Test
-    void lostRewindSurvivesAConsumerThatStartsAtTheRestoredSiteBeforeTheImport() {
-        Backup backup = commitAndBackUp(east, 500);
-        commitAndWait(east, 20);
-
-        restoreBackup(backup, () -> east.joinGroup(GROUP, List.of(ORIGIN)), 3);
-        commitAndWait(east, 510);
-
-        KnownBug.expectFailure(
-                "lost-site-state",
-                "but was: 510L",
-                () -> assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(20));
-    }
-
-    @Test
     void progressOnAnOutdatedTranslationOfARewindSurvivesTheLossOfTheState() {
         commitAndWait(north, 20);
         east.killWorkers();
@@ -489,10 +465,7 @@ class StateLossTest extends CommitScenario {
         deleteState(east, false);
         mesh.advanceSeconds(15);
 
-        KnownBug.expectFailure(
-                "lost-site-state",
-                "but was: 30L",
-                () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(800));
+        assertPositions(800, 800, 800);
     }
 
     @Test
@@ -533,10 +506,150 @@ class StateLossTest extends CommitScenario {
         deleteState(east, false);
         mesh.advanceSeconds(15);
 
+        assertPositions(100, 100, 100);
+    }
+
+    /** The backup ends at offset 700, and the restored log has other records from there on. */
+    @Test
+    void restoredOriginRegainsItsCommitOfALaterLeaderEpochUpToTheBackupsEnd() {
+        Backup backup = commitAndBackUp(north, 200);
+        north.originLeaderEpoch = 1;
+        commitAndWait(north, 900);
+        north.firstEpochEndOffset = 700;
+
+        restoreBackup(backup);
+        assertPositions(700, 900, 900);
+        restartWorkers(north);
+        assertPositions(700, 900, 900);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostRewindSurvivesAConsumerThatStartsAtTheRestoredSiteBeforeTheImport(boolean backupHasTranslation) {
+        Backup backup = commitAndBackUp(backupHasTranslation ? north : east, 500);
+        restoreAfterRewind(backupHasTranslation ? createBackup(east) : backup);
+
+        commitAndWait(east, 510);
+        restartWorkers(east);
+        commitAndWait(east, 520);
+        assertPositions(20, 520, 20);
+
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(3);
+        assertPositions(20, 20, 20);
+        runConsumer(east, ORIGIN, 30);
+        assertPositions(30, 30, 30);
+    }
+
+    @Test
+    void consumerThatKeepsRunningAtARestoredSiteOverridesTheLostRewind() {
+        configureGroups("max-overlap: 20s");
+        restoreAfterRewind(commitAndBackUp(east, 500));
+
+        for (long offset = 510; offset <= 620; offset += 10) {
+            commitAndWait(east, offset);
+        }
+
+        assertPositions(620, 620, 620);
+        assertThat(east.getProblemKinds()).containsExactly("position_rewind_overridden");
+    }
+
+    @Test
+    void seekAtARestoredSiteReplacesTheLostRewind() {
+        restoreAfterRewind(commitAndBackUp(east, 500));
+
+        commitAndWait(east, 10);
+        commitAndWait(east, 15);
+
+        assertPositions(15, 15, 15);
+    }
+
+    /** North has not received East's rewind when it makes its own, and its checkpoints reach Harbor first. */
+    @Test
+    void concurrentRewindDoesNotRaiseATranslatedRewindBeforeTheFirstImport() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(east, 20);
+        commitAndWait(north, 90);
+        mesh.cutLink(east, harbor);
+
+        deleteState(harbor, false);
+        commitAndWait(north, 91);
+        commitAndWait(north, 92);
+        commitAndWait(north, 93);
+
+        assertPositions(93, 20, 20);
+    }
+
+    @Test
+    void earlierRewindDoesNotExplainATranslatedRewindWhoseSourceIsUnreachable() {
+        commitAndWait(north, 90);
+        mesh.advanceSeconds(60);
+        mesh.cutLink(north, east);
+        commitAndWait(east, 20);
+        mesh.cutLink(east, harbor);
+
+        deleteState(harbor, false);
+        mesh.advanceSeconds(20);
+
+        assertPositions(90, 20, 20);
+    }
+
+    @Test
+    void replayIsTranslatedAfterTheLossOfTheStateWhileAThirdSiteIsDark() {
+        commitAndWait(north, 20);
+        harbor.killWorkers();
+        commitAndWait(north, 90);
+        east.stopSite();
+
+        deleteState(harbor, false);
+        mesh.advanceSeconds(10);
+
+        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(90);
+    }
+
+    /** The replay has passed East's last translation, but the rewind is later than East's run. */
+    @Test
+    void laterRewindIsNotTakenForTheSourceOfAnOutdatedTranslation() {
+        commitAndWait(north, 20);
+        east.killWorkers();
+        commitAndWait(east, 800);
+        commitAndWait(north, 10);
+        commitAndWait(north, 30);
+
+        deleteState(east, false);
+        mesh.advanceSeconds(15);
+
+        assertPositions(30, 30, 30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostRewindSurvivesACommitAtTheRestoredSiteBeforeTheImport(boolean backupHasTranslation) {
+        commitAndBackUp(backupHasTranslation ? north : east, 500);
+        Backup backup = createBackup(east);
+        commitAndWait(east, 20);
+
+        restoreBackup(backup, () -> east.commitPosition(GROUP, ORIGIN, 510), 15);
+
+        assertPositions(20, 20, 20);
+        commitAndWait(east, 30);
+        assertPositions(30, 30, 30);
+    }
+
+    /** Leader epoch 1 began at offset 200, and the backup has all of its records. */
+    @Test
+    void restoredOriginRegainsItsCommitOfALaterLeaderEpoch() {
+        restoreOriginFromEarlierLeaderEpoch();
+
         KnownBug.expectFailure(
                 "lost-site-state",
-                "but was: 120L",
-                () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(100));
+                "but was: 200L",
+                () -> assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(900));
+    }
+
+    private void restoreAfterRewind(Backup backup) {
+        commitAndWait(east, 20);
+        restoreBackup(backup, () -> east.joinGroup(GROUP, List.of(ORIGIN)), 3);
     }
 
     private void restoreOriginFromEarlierLeaderEpoch() {
@@ -544,12 +657,17 @@ class StateLossTest extends CommitScenario {
         north.originLeaderEpoch = 1;
         commitAndWait(north, 900);
         north.originLeaderEpoch = 0;
+        north.firstEpochEndOffset = 200;
         restoreBackup(backup);
     }
 
     private Backup commitAndBackUp(SimulatedSite site, long offset) {
         commitAndWait(site, offset);
         mesh.advanceSeconds(12);
+        return createBackup(site);
+    }
+
+    private static Backup createBackup(SimulatedSite site) {
         return new Backup(
                 site,
                 site.coordinator.getLog(GroupRecord.TOPIC, GROUP).getEndOffset(),

@@ -243,6 +243,12 @@ public final class TranslationPlanner {
             state.adoptCommittedOffset(position);
             merge = position.mergeVersions();
         }
+        if (merge.isConflict()) {
+            if (!state.restarts.tryResolveConflict(position, merge)) {
+                deferredPositions.add(position);
+            }
+            merge = position.mergeVersions();
+        }
         state.applyMerge(position, merge);
         CheckpointVersion.Kind kind = merge.getKind();
         String site = state.getScope().site();
@@ -351,7 +357,7 @@ public final class TranslationPlanner {
                 summary.setState(position, TranslationState.EXACT, source, merge);
             }
         } else if ((!position.isStored() && !storeStalled)
-                || (advance < 0 && state.recovery.awaitsImport(position, write.checkpoint()))) {
+                || state.recovery.awaitsImport(position, write.checkpoint(), advance)) {
             deferredPositions.add(position);
             summary.setState(position, TranslationState.PENDING, source, merge);
         } else {

@@ -72,6 +72,9 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
                 return previous.withVersion(former.withKind(version.kind(), version.passive()));
             }
         }
+        if (continuesOffsetBefore(former) && !previous.isAtOrAfter(this)) {
+            return previous;
+        }
         if (version.kind() == CheckpointVersion.Kind.RETIRED
                 && !version.details().topicDeleted()
                 && previous.isAtOrAfter(this)
@@ -80,6 +83,16 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
             return previous.withVersion(version.continueVersion(former, false).withDetails(former.details()));
         }
         return withVersion(version.continueVersion(former, position.equals(previous.position)));
+    }
+
+    /** Returns whether this run started on a restored translation, which a rewind of its own site in {@code former} had replaced. */
+    private boolean continuesOffsetBefore(CheckpointVersion former) {
+        return version.kind() == CheckpointVersion.Kind.COMMIT
+                && version.getRun() > former.getRun()
+                && version.lineage().startId() == former.lineage().startId()
+                && former.lineage().includes(version.lineage())
+                && version.lineage().rewinds().getCounter(getSite())
+                        < former.lineage().rewinds().getCounter(getSite());
     }
 
     public ConvertedCommit toConvertedCommit() {

@@ -245,13 +245,13 @@ final class ActiveSiteTracker {
     }
 
     /** Converts {@code timeMs} from the clock of {@code site}. Returns 0 if either is unknown. */
-    private long toLocalTime(String site, long timeMs) {
+    long toLocalTime(String site, long timeMs) {
         Long offsetMs = timeMs == 0 ? null : clockOffsetsMs.get(site);
         return offsetMs == null ? 0 : timeMs + offsetMs;
     }
 
     /** Returns false if {@code otherTimeMs} is 0, which means unknown. */
-    private static boolean isAfter(long timeMs, long otherTimeMs) {
+    static boolean isAfter(long timeMs, long otherTimeMs) {
         return otherTimeMs != 0 && timeMs - MAX_CLOCK_ERROR_MS > otherTimeMs;
     }
 

@@ -9,12 +9,14 @@ import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.CommitDetails;
 import io.sitemirror.worker.position.model.Lineage;
+import io.sitemirror.worker.position.model.VersionVector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * return that to it; see journal/bug-lost-site-state.md.
  */
 public final class CheckpointRecovery {
+    /** P5's bound on the time from a rewind until its translation. */
+    private static final long MAX_TRANSLATION_DELAY_MS = 10_000;
+
+    /** A translation to {@code offset}. The last one that lowered the offset was made at {@code loweringTimeMs}, which is 0 for none. */
+    private record Translation(long offset, long loweringTimeMs) {}
+
     /** The site whose last checkpoint lacked something that it had exported before. */
     private final Map<PositionState, String> outdatedSites = new HashMap<>();
 
@@ -29,7 +37,7 @@ public final class CheckpointRecovery {
     private final Map<PositionState, Checkpoint> returnedCheckpoints = new HashMap<>();
 
     /** The replayed translations whose checkpoints the stored state lacked, so that their lineage is unknown. */
-    private final Map<PositionState, Long> unconfirmedOffsets = new LinkedHashMap<>();
+    private final Map<PositionState, Translation> unconfirmedOffsets = new LinkedHashMap<>();
 
     /** The counter of the first local run that continued each unconfirmed translation. */
     private final Map<PositionState, Long> firstRuns = new HashMap<>();
@@ -91,12 +99,61 @@ public final class CheckpointRecovery {
         return !unconfirmedOffsets.isEmpty() && unconfirmedOffsets.containsKey(position);
     }
 
-    /** Returns whether a replayed translation may be later than {@code checkpoint}, and the first import is about to tell. */
-    public boolean awaitsImport(PositionState position, Checkpoint checkpoint) {
-        return position.isImported()
-                && (position.isRewindCheckpointLost() || checkpoint.version().passive())
-                && isUnconfirmed(position)
-                && isFirstImportExpected();
+    /** Returns whether a replayed translation may be later than {@code checkpoint}, which would change it by {@code advance}, and the first import is about to tell. */
+    public boolean awaitsImport(PositionState position, Checkpoint checkpoint, long advance) {
+        if (advance == 0 || !position.isImported() || !isUnconfirmed(position) || !isFirstImportExpected()) {
+            return false;
+        }
+        return advance > 0
+                ? getTranslation(position).loweringTimeMs() != 0
+                : position.isRewindCheckpointLost() || checkpoint.version().passive();
+    }
+
+    /** Returns whether {@code lineage} has a new rewind that is not too old to have caused the last lowering translation. */
+    boolean mayHaveLowered(PositionState position, Lineage lineage) {
+        return position.lacksRewind(lineage)
+                && !ActiveSiteTracker.isAfter(
+                        getTranslation(position).loweringTimeMs() - MAX_TRANSLATION_DELAY_MS,
+                        findRewindTimeMs(position, lineage));
+    }
+
+    private Translation getTranslation(PositionState position) {
+        return Objects.requireNonNull(unconfirmedOffsets.get(position));
+    }
+
+    /** Returns the local time of the last rewind in {@code lineage} that the position lacks, or 0 if that is unknown. */
+    private long findRewindTimeMs(PositionState position, Lineage lineage) {
+        VersionVector known =
+                Objects.requireNonNullElse(position.getLineage(), Lineage.ROOT).rewinds();
+        long lastTimeMs = 0;
+        for (Map.Entry<String, Long> rewind : lineage.rewinds().counters().entrySet()) {
+            String site = rewind.getKey();
+            if (rewind.getValue() > known.getCounter(site)) {
+                long timeMs = TimeUnit.SECONDS.toMillis(rewind.getValue());
+                long localTimeMs =
+                        site.equals(state.getScope().site()) ? timeMs : state.activeSites.toLocalTime(site, timeMs);
+                if (localTimeMs == 0) {
+                    return 0;
+                }
+                lastTimeMs = Math.max(lastTimeMs, localTimeMs);
+            }
+        }
+        return lastTimeMs;
+    }
+
+    /**
+     * Returns whether a consumer that starts on the last translation continues the replay of {@code lineage}, which has reached
+     * or {@code passed} it. A rewind after the translation may follow that consumer's progress.
+     */
+    private boolean continuesReplay(PositionState position, Lineage lineage, boolean passed) {
+        long rewindTimeMs = findRewindTimeMs(position, lineage);
+        long translationTimeMs = position.getTranslationTimestampMs();
+        if (rewindTimeMs == 0 || translationTimeMs == 0) {
+            return !passed;
+        }
+        long loweringTimeMs = getTranslation(position).loweringTimeMs();
+        return rewindTimeMs <= translationTimeMs
+                || (!passed && loweringTimeMs != 0 && !ActiveSiteTracker.isAfter(rewindTimeMs, loweringTimeMs));
     }
 
     /** Returns whether the other sites' checkpoints may be outdated or lost, and are about to arrive. */
@@ -104,13 +161,13 @@ public final class CheckpointRecovery {
         return !firstImportFinished && !state.hasSilentSite();
     }
 
-    /** Gives an unconfirmed translation, and the commits that continue it, the lineage of the checkpoint that has its offset. */
+    /** Gives an unconfirmed translation, and the commits that continue it, the lineage of the checkpoints that it continues. */
     public void confirmTranslation(PositionState position, OffsetTranslator offsets) {
         if (!isUnconfirmed(position) || position.getUnconvertedCommit() != null) {
             return;
         }
         // Markers that were appended since can have moved the translation of the same position.
-        long offset = Objects.requireNonNull(unconfirmedOffsets.get(position));
+        long offset = getTranslation(position).offset();
         OriginPosition origin = offsets.toOrigin(position.partition, offset, OriginPosition.UNKNOWN_EPOCH);
         LocalPosition current = origin == null ? null : offsets.toLocal(position.partition, origin);
         if (current == null) {
@@ -133,9 +190,13 @@ public final class CheckpointRecovery {
             if (local == null) {
                 state.suspendPosition(position);
                 finished = false;
-            } else if (local.kind() == LocalPosition.Kind.EXACT
-                    && (local.offset() == offset || local.offset() == current.offset())) {
-                continueLineage(position, checkpoint.version().lineage());
+            } else if (local.kind() == LocalPosition.Kind.EXACT || local.kind() == LocalPosition.Kind.CLAMPED) {
+                boolean equal = local.kind() == LocalPosition.Kind.EXACT
+                        && (local.offset() == offset || local.offset() == current.offset());
+                if ((equal || local.offset() >= offset)
+                        && continuesReplay(position, checkpoint.version().lineage(), !equal)) {
+                    continueLineage(position, checkpoint.version().lineage());
+                }
             }
         }
         if (finished) {
@@ -184,7 +245,16 @@ public final class CheckpointRecovery {
                 && (position.isRewindCheckpointLost()
                         || !position.hasCheckpoints()
                         || position.lacksRewind(CheckpointVersion.joinLineages(position.getVersions())))) {
-            unconfirmedOffsets.put(position, position.getCommittedOffset());
+            Translation previous = unconfirmedOffsets.get(position);
+            boolean lowered = (previous == null || previous.loweringTimeMs() == 0)
+                    ? position.isRewindCheckpointLost()
+                    : position.getCommittedOffset() < previous.offset();
+            long previousTimeMs = previous == null ? 0 : previous.loweringTimeMs();
+            unconfirmedOffsets.put(
+                    position,
+                    new Translation(
+                            position.getCommittedOffset(),
+                            lowered ? position.getTranslationTimestampMs() : previousTimeMs));
             firstRuns.remove(position);
         } else {
             discardTranslation(position);
@@ -245,14 +315,36 @@ public final class CheckpointRecovery {
     }
 
     /**
-     * Returns whether {@code returned} has a leader epoch that the backup had begun. The restart has ended that epoch at
-     * the backup's last record, beyond which the position is therefore not translated.
+     * Returns how far a restored origin follows {@code returned}. The restart has ended the leader epoch of {@code restored} at or
+     * before the backup's last record, beyond which a position in that epoch is therefore not translated.
      */
-    private boolean continuesRestoredEpoch(PositionState position, Checkpoint restored, Checkpoint returned) {
-        return position.hasOwnCommit()
-                && position.group.leaderEpoch <= leaderEpochBeforeRestart
-                && restored.position().leaderEpoch() >= 0
-                && restored.position().leaderEpoch() == returned.position().leaderEpoch();
+    private Checkpoint limitToRestoredEpoch(PositionState position, Checkpoint restored, Checkpoint returned) {
+        int leaderEpoch = restored.position().leaderEpoch();
+        Checkpoint kept = restored.withVersion(returned.version());
+        if (!position.hasOwnCommit() || position.group.leaderEpoch > leaderEpochBeforeRestart || leaderEpoch < 0) {
+            return kept;
+        }
+        if (leaderEpoch == returned.position().leaderEpoch()) {
+            return returned;
+        }
+        CommitDetails details = returned.version().details();
+        // The last record that the group has read has a later epoch. The other sites keep their position while this one
+        // is lower.
+        return details.exact() && (details.gaps() == null || details.gaps().isEmpty())
+                ? kept.withOffset(Math.max(
+                        restored.position().offset(), returned.position().offset() - 1))
+                : kept;
+    }
+
+    /** Returns whether {@code returned} is a rewind below the position that the site was restored to. */
+    private static boolean isLostRewind(PositionState position, Checkpoint returned) {
+        Checkpoint restored = position.mergeVersions().findCurrentCommit(position.getCheckpoints());
+        return restored != null
+                && !returned.isAtOrAfter(restored)
+                && returned.version().kind() == CheckpointVersion.Kind.COMMIT
+                && !returned.version().passive()
+                && !(position.isImported() && position.hasOutdatedCheckpoints())
+                && position.lacksRewind(returned.version().lineage());
     }
 
     /** The other sites accept such a checkpoint even if it is lower, but may have returned its predecessor first. */
@@ -311,10 +403,11 @@ public final class CheckpointRecovery {
         // The topics of a rebuilt origin have new IDs, so they reuse no offset.
         boolean isOrigin = state.getScope().isOrigin(position.partition)
                 && returned.position().topicId().equals(state.getScope().findLocalTopicId(position.partition));
-        if (own != null && behind && isOrigin && !continuesRestoredEpoch(position, own, recovered)) {
+        if (own != null && behind && isOrigin) {
             // A restored origin has other records at the offsets that it lost, possibly in the same leader epoch.
-            recovered = own.withVersion(recovered.version());
+            recovered = limitToRestoredEpoch(position, own, recovered);
         }
+        boolean lostRewind = isLostRewind(position, recovered);
         if (position.hasOwnCommit()) {
             position.setLineage(recovered.version().lineage());
             if (outdated) {
@@ -324,6 +417,9 @@ public final class CheckpointRecovery {
             state.requestStore(position);
         } else {
             state.replaceCheckpoint(position, recovered);
+        }
+        if (lostRewind && position.isImported()) {
+            position.setRegainedRewindTimeMs(state.getCurrentTimeMillis());
         }
         if (!recovered.equals(own)) {
             state.setLocalCheckpoint(position, recovered);

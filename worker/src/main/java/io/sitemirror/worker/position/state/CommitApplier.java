@@ -68,16 +68,16 @@ public final class CommitApplier {
                 || (resemblesReset && !history.isRunningAt(timestampMs) && mayBeBehindOtherSite(position));
         boolean mayBeAdvance = mayBeAdvance(position, commit, explicitReset);
         if (!explicitReset && RewindAmbiguity.mayOverwriteRewind(position, own, commit)) {
-            position.group.setOverriddenRewind(new GroupState.OverriddenRewind(
-                    position.partition,
-                    position.mergeVersions().winners().get(0).site(),
-                    timeMs,
-                    true));
-            state.groupsToSeed.add(position.group);
+            reportUnconfirmedReplay(position, timeMs);
         }
         boolean disregarded = recordHistory(position, commit, timestampMs, timeMs) && !explicitReset;
         if (explicitReset) {
             history.clearDisregardedTranslations();
+        }
+        if (!reset && precedesRegainedRewind(position, commit, timeMs)) {
+            state.setCommittedOffset(position, commit.offset(), commit.metadata(), true);
+            state.activeSites.recordLocalCommit(position);
+            return;
         }
         if (commit.offset() == position.getCommittedOffset() && !isRepetitionExported(position, commit)) {
             if (historyChanged || isActivityStored(position)) {
@@ -91,9 +91,10 @@ public final class CommitApplier {
             state.groupsToSeed.add(position.group);
             detectReuse(position);
         }
+        boolean arrives = absent && continueFormerIncarnation(position) && !state.isReplaying();
         boolean foreign = isForeignTranslation(position, commit);
         // An absent offset that has a lineage was compacted, possibly together with an unread rewind.
-        boolean rewind = (absent || reset || commit.offset() < position.getCommittedOffset()) && !foreign;
+        boolean rewind = (absent || reset || commit.offset() < position.getCommittedOffset()) && !foreign && !arrives;
         // After a rollback, MirrorMaker 2 commits only higher offsets, only for empty groups, and while no worker runs.
         boolean possiblyForeign = resemblesReset
                 && state.isReplaying()
@@ -138,6 +139,31 @@ public final class CommitApplier {
         return (!explicitReset || compacted) && RewindAmbiguity.mayBeAdvance(position, commit);
     }
 
+    /**
+     * Returns whether {@code commit} continues a restored offset, which this site's regained rewind is still to replace. Like
+     * another site's rewind, that one is overridden after {@code groups.max-overlap}.
+     */
+    private boolean precedesRegainedRewind(PositionState position, GroupRecord.OffsetCommit commit, long timeMs) {
+        long regainedMs = position.getRegainedRewindTimeMs();
+        if (regainedMs == 0 || commit.offset() < position.getCommittedOffset()) {
+            return false;
+        }
+        if (commit.offset() == position.getCommittedOffset()
+                || timeMs - regainedMs < state.getScope().groups().maxOverlap().toMillis()) {
+            return true;
+        }
+        position.group.setOverriddenRewind(new GroupState.OverriddenRewind(
+                position.partition, state.getScope().site(), timeMs, false));
+        state.groupsToSeed.add(position.group);
+        return false;
+    }
+
+    private void reportUnconfirmedReplay(PositionState position, long timeMs) {
+        position.group.setOverriddenRewind(new GroupState.OverriddenRewind(
+                position.partition, position.mergeVersions().winners().get(0).site(), timeMs, true));
+        state.groupsToSeed.add(position.group);
+    }
+
     /** The members are alive and have not rebalanced, so they never read the translation. */
     private void undoDisplacement(
             PositionState position, @Nullable CheckpointVersion own, GroupRecord.OffsetCommit commit) {
@@ -180,6 +206,28 @@ public final class CommitApplier {
                 state.requestStore(position);
             });
         }
+    }
+
+    /** Adopts the lineage of commits in a former incarnation, if there are any. An origin translates them to its log start. */
+    private boolean continueFormerIncarnation(PositionState position) {
+        MirrorScope scope = state.getScope();
+        MergeResult merge = position.mergeVersions();
+        String topic = position.partition.topic();
+        // The commit can precede the catalog that has the new incarnation.
+        boolean isOrigin = scope.topics().containsKey(topic)
+                ? scope.isOrigin(position.partition)
+                : !scope.isCopyName(topic) && !scope.excludedTopics().contains(topic);
+        if (isOrigin
+                && merge.getKind() == CheckpointVersion.Kind.COMMIT
+                && !merge.isIndependent()
+                && position.getCheckpoints().stream()
+                        .filter(checkpoint -> merge.includesSite(checkpoint.getSite()))
+                        .noneMatch(checkpoint ->
+                                checkpoint.position().topicId().equals(scope.findLocalTopicId(position.partition)))) {
+            position.setLineage(CheckpointVersion.joinLineages(merge.winners()));
+            return true;
+        }
+        return false;
     }
 
     /** Applies the arrival of the first member at {@code timeMs}. */

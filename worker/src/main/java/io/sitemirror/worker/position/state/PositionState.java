@@ -104,6 +104,12 @@ public final class PositionState {
     /** Whether the topic's origin has lost the commit of its checkpoint here, and so possibly the records before it. */
     private boolean originCommitLost;
 
+    /** When this site regained its own rewind, which the committed offset does not reflect yet; otherwise 0. */
+    private long regainedRewindTimeMs;
+
+    /** The last run before the offset's removal, if the group has run here. */
+    private RestartResolver.@Nullable DeletedRun deletedRun;
+
     // The remaining fields are not stored.
 
     /** Whether the removed offset was a translation that was too young to expire. */
@@ -481,6 +487,7 @@ public final class PositionState {
     public void confirmCheckpoints(boolean exact) {
         checkpointsOutdated = false;
         translationExact = exact;
+        regainedRewindTimeMs = 0;
     }
 
     public boolean isOriginCommitLost() {
@@ -519,6 +526,9 @@ public final class PositionState {
                 .setSeedDue(seedDue)
                 .setSeedTranslated(seedTranslated)
                 .setOriginCommitLost(originCommitLost)
+                .setRegainedRewindTimeMs(regainedRewindTimeMs)
+                .setDeletedRunEndMs(deletedRun == null ? 0 : deletedRun.endMs())
+                .setDeletedStartId(deletedRun == null ? 0 : deletedRun.startId())
                 .setTranslationTimestampMs(imported ? translationTimestampMs : 0)
                 .setSeedPresumed(seedPresumed)
                 .setSeedRemoteOnly(seedRemoteOnly)
@@ -550,6 +560,10 @@ public final class PositionState {
         seedRemoteOnly = stored.getSeedRemoteOnly();
         seedTranslated = stored.getSeedTranslated();
         originCommitLost = stored.getOriginCommitLost();
+        regainedRewindTimeMs = stored.getRegainedRewindTimeMs();
+        deletedRun = stored.getDeletedRunEndMs() == 0
+                ? null
+                : new RestartResolver.DeletedRun(stored.getDeletedStartId(), stored.getDeletedRunEndMs());
         translationTimestampMs = stored.getTranslationTimestampMs();
         seedPresumed = stored.getSeedPresumed();
         group.setLastActiveSite(stored.getLastActiveSite());
@@ -584,6 +598,7 @@ public final class PositionState {
         committedOffset = offset;
         metadataHash = metadata.hashCode();
         imported = isImported;
+        regainedRewindTimeMs = isImported ? regainedRewindTimeMs : 0;
         clampedEndOffset = hasOwnCommit() ? clampedEndOffset : 0;
         if (offset != NO_OFFSET) {
             localTopicId = topicId == null ? localTopicId : topicId;
@@ -599,6 +614,7 @@ public final class PositionState {
         displaced |= hasOwnCommit() && isSubscribed();
         translatedUnderMembers = isSubscribed();
         checkpointsOutdated = replayed;
+        regainedRewindTimeMs = 0;
         translationExact = false;
         seedTranslated &= !replayed;
         rewindCheckpointLost |= unstoredRewind;
@@ -662,6 +678,26 @@ public final class PositionState {
                 && translationTimestampMs > 0
                 && timestampMs >= translationTimestampMs
                 && timestampMs - translationTimestampMs < minLifetimeMs;
+    }
+
+    long getTranslationTimestampMs() {
+        return translationTimestampMs;
+    }
+
+    long getRegainedRewindTimeMs() {
+        return regainedRewindTimeMs;
+    }
+
+    void setRegainedRewindTimeMs(long timeMs) {
+        regainedRewindTimeMs = timeMs;
+    }
+
+    RestartResolver.@Nullable DeletedRun getDeletedRun() {
+        return deletedRun;
+    }
+
+    void setDeletedRun(RestartResolver.@Nullable DeletedRun run) {
+        deletedRun = run;
     }
 
     boolean isTranslationDeleted() {

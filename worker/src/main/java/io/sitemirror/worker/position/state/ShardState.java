@@ -48,6 +48,7 @@ public final class ShardState {
     public final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
     public final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
     public final CheckpointRecovery recovery = new CheckpointRecovery(this);
+    public final RestartResolver restarts = new RestartResolver(this);
     public final PresumedSeeds presumedSeeds = new PresumedSeeds(this);
     public final KnownTopics knownTopics = new KnownTopics(this);
     final ActiveSiteTracker activeSites = new ActiveSiteTracker(this);
@@ -465,6 +466,7 @@ public final class ShardState {
     /** Applies the expiry or deletion of the committed offset, which {@link #confirmTopic} completes. */
     public void applyRemoval(PositionState position, long timestampMs) {
         position.recordRemoval(timestampMs, minOffsetLifetimeMs);
+        restarts.recordRemoval(position);
         groupsToSeed.add(position.group);
         position.group.clearFormerSubscription();
         recovery.discardTranslation(position);
@@ -671,7 +673,9 @@ public final class ShardState {
                             nowMs);
         }
         // A site's first checkpoint after the loss may predate the rewind.
-        if (previous != null || position.lacksRewind(version.lineage()) || !recovery.isUnconfirmed(position)) {
+        if (previous != null
+                || !recovery.isUnconfirmed(position)
+                || recovery.mayHaveLowered(position, version.lineage())) {
             position.clearRewindCheckpointLoss();
         }
         position.putCheckpoint(checkpoint);

@@ -1,0 +1,90 @@
+package io.sitemirror.worker.position.state;
+
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.Lineage;
+import io.sitemirror.worker.position.model.MergeResult;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Ends the conflict between a group that has restarted after its deletion, and a run at another site that had ended before.
+ * That site exports the time of its last commit, and the restarted one then supersedes it.
+ */
+public final class RestartResolver {
+    /** The start ID of a removed offset, and when its group had last run at this site. */
+    record DeletedRun(long startId, long endMs) {}
+
+    private final ShardState state;
+
+    RestartResolver(ShardState state) {
+        this.state = state;
+    }
+
+    /** Records that the committed offset is about to be removed. A deletion during a conflict withdraws from it instead. */
+    void recordRemoval(PositionState position) {
+        Lineage lineage = position.getLineage();
+        if (lineage != null) {
+            position.setDeletedRun(
+                    position.group.commitTimestampMs == 0
+                                    || position.mergeVersions().isIndependent()
+                            ? null
+                            : new DeletedRun(lineage.startId(), position.group.commitTimestampMs));
+        }
+    }
+
+    /** Takes this site's step in the conflict {@code merge}. Returns false if it waits for an {@code assign()} consumer's timeout. */
+    public boolean tryResolveConflict(PositionState position, MergeResult merge) {
+        Checkpoint own = position.findCheckpoint(state.getScope().site());
+        if (own == null
+                || !position.hasOwnCommit()
+                || position.getUnconvertedCommit() != null
+                || !merge.includesSite(own.getSite())) {
+            return true;
+        }
+        List<CheckpointVersion> others = merge.winners().stream()
+                .filter(other -> !other.site().equals(own.getSite()))
+                .toList();
+        DeletedRun deleted = position.getDeletedRun();
+        if (deleted != null && others.stream().allMatch(other -> precedesDeletion(other, deleted))) {
+            Checkpoint superseding = state.createSupersedingCheckpoint(position, own);
+            state.setLocalCheckpoint(position, superseding);
+            position.setLineage(superseding.version().lineage());
+        } else if (mayPrecedeRestart(position.group, own.version(), others)
+                && position.group.getSubscribedTopics().isEmpty()) {
+            long nowMs = state.getCurrentTimeMillis();
+            if (position.hasConsumer(nowMs)
+                    || position.getOpenCommitCount() > 0
+                    || (own.version().details().patterns() == null
+                            && Math.abs(nowMs - position.group.commitTimestampMs)
+                                    < CommitHistory.ACTIVITY_TIMEOUT_MS)) {
+                return false;
+            }
+            state.setLocalCheckpoint(
+                    position,
+                    own.withVersion(
+                            state.internVersion(state.activeSites.addCommitTime(position.group, own.version()))));
+        }
+        return true;
+    }
+
+    private boolean precedesDeletion(CheckpointVersion other, DeletedRun deleted) {
+        long endMs = state.activeSites.toLocalTime(other.site(), other.details().lastCommitTimeMs());
+        return endMs != 0
+                && !ActiveSiteTracker.isAfter(endMs, deleted.endMs())
+                && !other.declaresConflict()
+                && (other.lineage().startId() == deleted.startId()
+                        || other.runs().getCounter(state.getScope().site()) > 0);
+    }
+
+    private boolean mayPrecedeRestart(GroupState group, CheckpointVersion own, List<CheckpointVersion> others) {
+        return own.details().lastCommitTimeMs() == 0
+                && group.commitTimestampMs != 0
+                && !own.declaresConflict()
+                && others.stream()
+                        .anyMatch(other -> !ActiveSiteTracker.isAfter(
+                                group.commitTimestampMs,
+                                state.activeSites.toLocalTime(
+                                        other.site(), TimeUnit.SECONDS.toMillis(other.getRun()))));
+    }
+}
