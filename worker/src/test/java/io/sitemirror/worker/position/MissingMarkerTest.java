@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,27 @@ class MissingMarkerTest extends CommitScenario {
         assertPositions(40, 40, 40);
         assertThat(east.getProblemKinds()).isEmpty();
         assertThat(east.coordinator.isStable(GROUP)).isTrue();
+    }
+
+    /** The new owner has only the stored checkpoint 100. */
+    @Test
+    void lateMarkerOfAFormerOwnersTranslationLowersNoOffset() {
+        mesh.advanceSeconds(3);
+        commitAndWait(north, 110);
+        dropPrimaryMarkers(east, GroupRecord.TOPIC);
+        north.commitPosition(GROUP, ORIGIN, 120);
+        for (int elapsedMs = 0; east.coordinator.isStable(GROUP); elapsedMs += 10) {
+            assertThat(elapsedMs).isLessThan(2_000);
+            mesh.simulation.advanceTime(Duration.ofMillis(10));
+        }
+        mesh.simulation.advanceTime(Duration.ofMillis(200));
+        mesh.isolateSite(east);
+        restartWorkers(east);
+
+        east.restoreMarkers();
+        mesh.advanceSeconds(5);
+
+        assertPositions(120, 120, 120);
     }
 
     @Test

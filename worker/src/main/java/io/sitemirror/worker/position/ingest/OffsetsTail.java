@@ -35,7 +35,8 @@ public final class OffsetsTail {
     private static final long LATEST_OFFSET = -1;
 
     /** {@code timestampMs} is the record's timestamp, and {@code timeMs} is when the commit counts as activity. */
-    private record LoggedCommit(GroupRecord.OffsetCommit commit, long recordOffset, long timestampMs, long timeMs) {}
+    private record LoggedCommit(
+            GroupRecord.OffsetCommit commit, long recordOffset, long timestampMs, long timeMs, boolean historical) {}
 
     private record OpenTransaction(long firstOffset, Map<PositionState, LoggedCommit> commits) {}
 
@@ -88,7 +89,8 @@ public final class OffsetsTail {
                                 commit,
                                 record.offset(),
                                 record.timestamp(),
-                                historical ? record.timestamp() : clock.getCurrentTimeMillis()));
+                                historical ? record.timestamp() : clock.getCurrentTimeMillis(),
+                                historical));
             } else if (content instanceof GroupRecord.OffsetRemoval removal) {
                 PositionState position = state.findOrCreatePosition(removal.group(), removal.partition());
                 if (position != null && position.advanceRecordOffset(record.offset())) {
@@ -223,7 +225,8 @@ public final class OffsetsTail {
             state.applyTranslation(
                     position,
                     commit,
-                    replaying,
+                    // The marker of a former owner's transaction can follow the replay.
+                    logged.historical(),
                     replaying
                             && logged.recordOffset() >= knownEndOffset
                             && commit.offset() < position.getCommittedOffset());
