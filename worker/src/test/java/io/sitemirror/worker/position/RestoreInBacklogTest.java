@@ -2,17 +2,23 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** North is backed up offline, and restored before any copy has a later record. Both histories continue in leader epoch 1. */
 class RestoreInBacklogTest {
@@ -40,6 +46,29 @@ class RestoreInBacklogTest {
         resumeCopying(workerDelaySeconds);
 
         assertThat(mesh.sites).map(this::fetchIndex).containsOnly(backupEndIndex);
+    }
+
+    /** Harbor's copy ends before the backup does. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordFilterDropsNoNewRecord(boolean runsAtHarbor) {
+        CopyingSite harbor = mesh.getSite("harbor");
+        north.addPartition(PARTITION.topic());
+        mesh.advanceSeconds(8);
+        harbor.feedStalled = true;
+        Runnable restore = backUpNorth();
+        long backupEndOffset = north.findLog(PARTITION).log.getEndOffset();
+        commitLogEnd();
+        assertThat(readUnclampedOffset(harbor)).isGreaterThan(backupEndOffset);
+        if (runsAtHarbor) {
+            harbor.coordinator.setSubscribedTopics(GROUP, List.of("north.orders"));
+        }
+
+        restore.run();
+        north.restoreWorkers();
+        mesh.advanceSeconds(15);
+
+        assertThat(readUnclampedOffset(harbor)).isEqualTo(backupEndOffset);
     }
 
     @Test
@@ -111,6 +140,16 @@ class RestoreInBacklogTest {
         north.restoreWorkers();
         mesh.sites.forEach(site -> site.feedStalled = false);
         mesh.advanceSeconds(60);
+    }
+
+    private static long readUnclampedOffset(CopyingSite site) {
+        List<LogRecord> records =
+                site.coordinator.getLog(ClampedPosition.TOPIC, GROUP).getRecordHistory();
+        ByteBuffer value = records.get(records.size() - 1).value();
+        return ClampedPosition.decodeValue(
+                        ByteString.copyFrom(value.duplicate()).toByteArray())
+                .unclamped()
+                .offset();
     }
 
     private int fetchIndex(CopyingSite site) {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.commit;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
@@ -208,6 +209,12 @@ final class TranslationSelector {
         position.recordLookup(local != null && local.isBeyondCopy(), pending);
         if (pending != null || position.isClamped()) {
             state.suspendPosition(position);
+        }
+        OriginPosition divergence = OriginGap.findDivergence(
+                translated.position(), translated.version().details().gaps());
+        if (local != null && local.isBeyondCopy() && divergence != null) {
+            // Only the replacement of a lost tail can still arrive, and record filters must not drop it.
+            translated = translated.withOffset(divergence.offset());
         }
         return local == null ? null : new Write(position, translated, local, lineage, position.getRecordOffset());
     }

@@ -1,7 +1,9 @@
 package io.sitemirror.worker.position.exchange;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.commit.TranslationPlanner;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
@@ -148,6 +150,18 @@ public final class CheckpointInbox {
                 ? position.findCheckpoint(checkpoint.getSite())
                 : null;
         state.mergeCheckpoint(position, checkpoint);
+        OriginPosition divergence = OriginGap.findDivergence(
+                checkpoint.position(), checkpoint.version().details().gaps());
+        OriginPosition unclamped = position.getUnclamped();
+        if (divergence != null
+                && unclamped != null
+                && new OriginGap(unclamped, divergence).isLostTail()
+                && unclamped.leaderEpoch() <= checkpoint.position().leaderEpoch()
+                && !position.isBehindOwnCheckpoint(state.getScope().site())) {
+            // No translation corrects the value while the group runs here.
+            state.setUnclamped(
+                    position, checkpoint.withOffset(divergence.offset()).position());
+        }
         if (planner.prefetchTranslation(position, checkpoint)) {
             lookupStarted = true;
             if (unplanned != null
